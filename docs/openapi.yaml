@@ -262,6 +262,11 @@ paths:
                   complete: {type: boolean, description: Enough archive nodes answered for the whole range.}
                   spans: {$ref: "#/components/schemas/Spans"}
                   unavailable: {$ref: "#/components/schemas/Spans"}
+                  partial:
+                    description: >-
+                      Footage with too many holes to list; request a shorter range for them. These spans are in
+                      `unavailable` too, and never in `spans`. Empty unless `complete`.
+                    allOf: [{$ref: "#/components/schemas/Spans"}]
                   estimated_dates:
                     description: The footage whose camera could not learn the time of its capture to within 1 s.
                     allOf: [{$ref: "#/components/schemas/Spans"}]

@@ -10,3 +10,4 @@
 - **Cost.** Up to four renames and a sync of the directory at each stop. SIGTERM now waits for the boot and for the disk. The format is unchanged.
 - **Open.** A node that has crashed, and has not run since, still has the old name. The manual says to start and stop it before the restore.
   `ArchiveGrownSegment.IsOverwrittenByARestoreDirectlyAfterACrash` is the expected failure.
+- **Closed** by [`ridgeline restore`](restore-by-import.md), which replaces the fix and the tests above.

@@ -9,3 +9,4 @@
 - **Tests.** `ArchiveRestoredLog.HidesNoFootageOfANodeThatWasShutDown`, `ArchiveWriteAheadLog.IsRecoveredAfterACrashThatFollowsAShutdown`.
 - **Cost.** A checkpoint at each stop. Earlier versions ignore the file, and after their run it costs the log's transactions, which a boot repeats as after a power loss.
 - **Limit.** That of [bug 319](bug-319-restore-overwrites-grown-segment.md): a node that has crashed must run once before the restore.
+- **Closed** by [`ridgeline restore`](restore-by-import.md), which replaces the fix and the tests above.

@@ -54,7 +54,13 @@ struct ReadPage {
   bool is_answered = false;
 };
 
-enum class FootageState : std::uint8_t { kFootage, kNoFootage, kUnavailable };
+enum class FootageState : std::uint8_t {
+  kFootage,
+  kNoFootage,
+  kUnavailable,
+  // Footage with more holes than the timeline can list. It is kUnavailable if too few nodes have answered.
+  kPartial,
+};
 
 struct TimelineRange {
   UtcTime start_utc;
@@ -142,7 +148,7 @@ class ArchiveClient : public Node {
   // by when it asks for ReadPage::next. Requests beyond 32 wait their turn; the caller bounds their number.
   virtual RequestId read_page(MonotonicTime now, const ReadQuery& query, PageCallback callback) = 0;
   // Calls `callback` exactly once, unless cancelled, with the timeline of [start_utc, end_utc). Gaps
-  // shorter than kMinHoleDuration count as footage. With over 4096 gaps, so do those under 1/4096 of the interval.
+  // shorter than kMinHoleDuration count as footage. With over 4096 gaps, runs of short ranges become kPartial.
   virtual RequestId query_timeline(MonotonicTime now, CameraId camera, UtcTime start_utc, UtcTime end_utc,
                                    TimelineCallback callback) = 0;
   // Each calls `callback` exactly once, unless cancelled. kOk for a change means that it is durable on a quorum of each

@@ -1,6 +1,7 @@
 #include "archive/archive_node.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "archive/archive_server.h"
 #include "archive/ended_session_store.h"
@@ -29,7 +30,7 @@ void validate_config(NodeId id, const ArchiveConfig& config) {
   if (config.quota_bytes != 0) check_range("a nonzero quota_bytes", config.quota_bytes, kMinQuotaBytes, kMaxBytes);
 }
 
-// Tracks the connections, and opens the storage: at boot, after a failed attempt, and after index corruption.
+// Tracks the connections, and opens the storage: at boot, and after a failed attempt, index corruption or a remount.
 class ArchiveNode final : public Node {
  public:
   ArchiveNode(const NodeContext& context, const ArchiveConfig& config)
@@ -76,21 +77,20 @@ class ArchiveNode final : public Node {
   MonotonicTime poll(MonotonicTime now) override {
     last_poll_time_ = now;
     environment_.files.set_time(now);
+    if (server_ && mount_generation_ != environment_.context.file_system->get_mount_generation()) {
+      spdlog::warn("{}: the data directory has been unmounted", to_string(environment_.context.id));
+      server_.reset();
+      environment_.files.close_files();
+    }
     if (!server_ && now >= reopen_time_) open_server(now);
     MonotonicTime deadline = environment_.links.poll(now);
     use_server(now, [&] { deadline = std::min(deadline, server_->poll(now)); });
     return server_ ? std::min(deadline, ended_sessions_.save_changes(now)) : std::min(deadline, reopen_time_);
   }
 
-  void stop(MonotonicTime now) override {
+  void stop(MonotonicTime /*now*/) override {
     if (server_) ended_sessions_.write_changes();
     server_.reset();
-    SqliteDatabase::mark_closed(environment_.config.index_path);
-    try {
-      environment_.files.renumber_segments();
-    } catch (const std::system_error& error) {
-      environment_.report_error(now, error);
-    }
   }
 
   void visit_metrics(const MetricVisitor& visitor) const override {
@@ -117,6 +117,7 @@ class ArchiveNode final : public Node {
   void open_server(MonotonicTime now) {
     try {
       environment_.files.load_directory();
+      mount_generation_ = environment_.context.file_system->get_mount_generation();
       server_.emplace(now, environment_, is_index_corrupt_);
     } catch (const CorruptIndexError& error) {
       handle_corrupt_index(now, error);
@@ -162,6 +163,7 @@ class ArchiveNode final : public Node {
   ArchiveServer::Environment environment_;
   std::optional<ArchiveServer> server_;
   EndedSessionStore ended_sessions_{environment_.context, environment_.gateways};
+  std::uint64_t mount_generation_ = 0;
   bool is_index_corrupt_ = false;
   MonotonicTime reopen_time_;
   MonotonicTime last_poll_time_;

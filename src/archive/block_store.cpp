@@ -10,7 +10,7 @@ constexpr std::size_t kMaxCachedDirectories = 128;
 constexpr int kLookupCostRows = 8;
 
 // The extents that the blocks of `extent` form in its `record`, without `omitted_block`.
-std::vector<Extent> split_extent(const Extent& extent, const Record& record, std::optional<BlockNumber> omitted_block) {
+std::vector<Extent> split_extent(const Extent& extent, const Record& record, BlockNumber omitted_block) {
   std::vector<Extent> parts;
   for (const RecordEntry& entry : record.entries) {
     const BlockNumber number = entry.get_number();
@@ -57,18 +57,9 @@ std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent
       return StoredBlock{*entry, extent.file};
     }
   }
-  index_.replace_damaged_extent(extent, {});
+  index_.replace_extent(extent, {});
   report_loss(extent.camera, extent.blocks);
   return std::nullopt;
-}
-
-bool BlockStore::index_estimated_dates(const Extent& extent) {
-  take_unreadable_file();
-  // This drops the extent if its directory is damaged.
-  if (!find_block_in_extent(extent, extent.blocks.begin)) return !take_unreadable_file();
-  const std::vector<Extent> parts = split_extent(extent, *load_directory(extent).value(), std::nullopt);
-  if (std::ranges::any_of(parts, &Extent::has_estimated_dates)) index_.replace_extent(extent, parts);
-  return true;
 }
 
 std::optional<const Record*> BlockStore::load_directory(const Extent& extent) {
@@ -125,7 +116,7 @@ void BlockStore::remove_damaged_block(const StoredBlock& block) {
   log_.remove_block(block);
   const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {}, kNoTimes);
   const Record* record = extent && extent->file == block.file ? load_directory(*extent).value_or(nullptr) : nullptr;
-  if (record != nullptr) index_.replace_damaged_extent(*extent, split_extent(*extent, *record, key.number));
+  if (record != nullptr) index_.replace_extent(*extent, split_extent(*extent, *record, key.number));
   report_loss(key.camera, damaged);
 }
 

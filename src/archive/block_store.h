@@ -21,8 +21,6 @@ class BlockStore {
   std::optional<StoredBlock> find_block_in_extent(const Extent& extent, BlockNumber number);
   // Empty if the media is damaged or unreadable.
   std::optional<SharedBytes> read_media(const StoredBlock& block);
-  // Splits `extent` where its blocks' dates begin or cease to be estimates. Returns false after a read error.
-  bool index_estimated_dates(const Extent& extent);
   // Makes the next access read the directory from the disk.
   void evict_directory(const Extent& extent) { directories_.erase({extent.file, extent.record_offset}); }
 

@@ -15,10 +15,10 @@ constexpr std::size_t kNumberDigits = 16;
 constexpr std::array<std::string_view, 3> kSuffixes = {".v1.segment", ".v1.chunks", ".v1.partial"};
 constexpr std::size_t kMaxOpenFiles = 64;
 constexpr std::size_t kMaxReadErrorLocations = 4096;
-// Keeps a segment's creation time, and skips the consecutive numbers of the files that were created with it.
-constexpr FileNumber kSegmentNumberIncrement = 500;
 constexpr int kReadAttemptCount = 3;
 constexpr Duration kReadErrorGracePeriod = 30s;
+// XFS frees the space of a removed file in the background, and Btrfs at its next commit, every 30 s.
+constexpr Duration kMaxFreeingDelay = 40s;
 constexpr std::size_t kProbeBytes = 4096;
 // The location of the errors in opening a file.
 constexpr std::uint64_t kInodeOffset = std::numeric_limits<std::uint64_t>::max();
@@ -26,7 +26,8 @@ constexpr std::uint64_t kInodeOffset = std::numeric_limits<std::uint64_t>::max()
 // without a seek per block. Larger ones show heavy load, under which filling the cache is the bottleneck.
 constexpr std::size_t kMinDirectAppendBytes = 1'500'000;
 
-// Empty if `name` is not a data file.
+}  // namespace
+
 std::optional<std::pair<FileNumber, FileKind>> parse_file_name(std::string_view name) {
   FileNumber number = 0;
   const char* number_end = std::from_chars(name.begin(), name.end(), number).ptr;
@@ -37,8 +38,6 @@ std::optional<std::pair<FileNumber, FileKind>> parse_file_name(std::string_view 
   if (!suffix.starts_with(".v") || suffix.starts_with(".v1.")) return std::nullopt;
   throw ConfigError(fmt::format("archive file {} has an unsupported format version; this program reads v1", name));
 }
-
-}  // namespace
 
 bool is_damage_error(const std::system_error& error) {
   const int code = error.code().value();
@@ -61,12 +60,12 @@ void DataFiles::load_directory() {
     files_.emplace(parsed->first, DataFile{.kind = parsed->second});
     file_times.insert(get_creation_time(parsed->first));
   }
-  last_number_ = std::max(last_number_, clock_markers_.load_markers(names, file_times).time_since_epoch().count());
+  clock_jumps_ = {names, file_times};
+  last_number_ = std::max(last_number_, clock_jumps_.get_resume_time().time_since_epoch().count());
 }
 
 void DataFiles::convert_times(FileNumber number, Record& record) const {
-  const Duration offset = clock_markers_.compute_offset(get_creation_time(number));
-  for (RecordEntry& entry : record.entries) entry.stored_at += offset;
+  clock_jumps_.convert_times(get_creation_time(number), record);
 }
 
 std::vector<FileNumber> DataFiles::list_files(FileKind kind) const {
@@ -83,6 +82,14 @@ std::uint64_t DataFiles::get_free_bytes() {
   } catch (const std::system_error&) {
     return 0;
   }
+}
+
+std::uint64_t DataFiles::count_recently_removed_bytes() {
+  while (!recent_removals_.empty() && recent_removals_.front().first + kMaxFreeingDelay < now_)
+    recent_removals_.pop_front();
+  std::uint64_t total_bytes = 0;
+  for (const auto& [time, size_bytes] : recent_removals_) total_bytes += size_bytes;
+  return total_bytes;
 }
 
 // The probe has a new name each time, so it avoids damaged inodes. A boot deletes those that are left.
@@ -120,7 +127,6 @@ FileNumber DataFiles::add_file(FileKind kind, StorageTime now) {
 
 FileNumber DataFiles::allocate_number(StorageTime now) {
   last_number_ = std::max(last_number_ + 1, now.time_since_epoch().count());
-  clock_markers_.advance_marker(get_creation_time(last_number_));
   return last_number_;
 }
 
@@ -162,17 +168,6 @@ FileNumber DataFiles::renumber_file(FileNumber number, StorageTime now) {
   return new_number;
 }
 
-void DataFiles::renumber_segments() {
-  for (const FileNumber number : list_files(FileKind::kSegment)) {
-    FileNumber new_number = number + kSegmentNumberIncrement;
-    while (has_file(new_number)) ++new_number;
-    file_system_.rename_file(format_file_name(number, FileKind::kSegment),
-                             format_file_name(new_number, FileKind::kSegment));
-    files_.emplace(new_number, files_.at(number));
-  }
-  file_system_.sync_directory();
-}
-
 void DataFiles::remove_file(FileNumber number) {
   if (!has_file(number)) return;
   open_files_.erase(number);
@@ -182,9 +177,10 @@ void DataFiles::remove_file(FileNumber number) {
     if (error.code() != std::errc::no_such_file_or_directory && (!is_damage_error(error) || is_disk_offline())) throw;
   }
   first_error_times_.erase(number);
+  count_recently_removed_bytes();
+  recent_removals_.emplace_back(now_, get_size(number));
   set_size(number, 0);
   files_.erase(number);
-  if (files_.empty()) clock_markers_.remove_marker();
 }
 
 bool DataFiles::try_access(FileNumber number, std::uint64_t offset, const std::function<void(File&)>& access) {

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <system_error>
 
-#include "archive/clock_markers.h"
+#include "archive/clock_jumps.h"
 #include "archive/record.h"
 #include "core/file_system.h"
 
@@ -25,6 +26,8 @@ enum class FileKind : std::uint8_t {
 
 std::string format_file_name(FileNumber number, FileKind kind);
 
+// Empty if `name` is not a data file. Throws ConfigError for one of another format version.
+std::optional<std::pair<FileNumber, FileKind>> parse_file_name(std::string_view name);
 // Whether `error` reports a bad sector, checksum or inode, and not a lack of resources or permissions.
 bool is_damage_error(const std::system_error& error);
 
@@ -42,17 +45,17 @@ class DataFiles {
   [[nodiscard]] std::vector<FileNumber> list_files(FileKind kind) const;
   [[nodiscard]] bool has_file(FileNumber number) const { return files_.contains(number); }
   [[nodiscard]] StorageTime get_last_creation_time() const { return get_creation_time(last_number_); }
-  [[nodiscard]] StorageTime get_last_jump_time() const { return clock_markers_.get_last_jump_time(); }
   // Converts the times of a record that was read from the file to the present storage clock.
   void convert_times(FileNumber number, Record& record) const;
-  // Whether an index may have the file's times from before a jump of the storage clock.
-  [[nodiscard]] bool has_new_times(FileNumber number) const {
-    return clock_markers_.has_new_jumps() && clock_markers_.compute_offset(get_creation_time(number)) > 0us;
-  }
+  [[nodiscard]] bool has_unrecorded_clock_jumps() const { return clock_jumps_.has_unnamed_jumps(); }
+  void record_clock_jumps() { clock_jumps_.write_names(file_system_); }
+  void close_files() { open_files_.clear(); }
   // Counts the files whose size has been measured or set.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   // 0 if the file system does not tell.
   std::uint64_t get_free_bytes();
+  // The size of the files that were removed so recently that the file system may not have freed their space yet.
+  std::uint64_t count_recently_removed_bytes();
   // Whether a new file also fails as if it were damaged. If so, an error says nothing about the file that it names.
   bool is_disk_offline();
   // Excludes holes.
@@ -72,9 +75,6 @@ class DataFiles {
   void publish_file(FileNumber number);
   // Renames a chunk file, so that an index from before does not list it. Returns the new number.
   FileNumber renumber_file(FileNumber number, StorageTime now);
-  // Renames the segments, so that a restore cannot overwrite one with the shorter version in a backup. No other call
-  // may follow.
-  void renumber_segments();
   // Does nothing if the file does not exist. Only forgets a file that is too damaged to be removed.
   void remove_file(FileNumber number);
 
@@ -102,12 +102,13 @@ class DataFiles {
   bool try_access(FileNumber number, std::uint64_t offset, const std::function<void(File&)>& access);
 
   FileSystem& file_system_;
-  ClockMarkers clock_markers_{file_system_};
+  ClockJumps clock_jumps_;
   std::map<FileNumber, DataFile> files_;
   std::map<FileNumber, std::unique_ptr<File>> open_files_;
   std::map<std::pair<FileNumber, std::uint64_t>, int> read_error_counts_;
   // Of the files with errors at a location that has not been read since.
   std::map<FileNumber, MonotonicTime> first_error_times_;
+  std::deque<std::pair<MonotonicTime, std::uint64_t>> recent_removals_;
   MonotonicTime now_;
   // Spares a scan of a damaged file one probe per read.
   std::optional<MonotonicTime> online_time_;

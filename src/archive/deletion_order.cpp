@@ -61,11 +61,10 @@ std::optional<ChunkFile> find_earlier_file(ExtentIndex& index, FileNumber file,
 
 }  // namespace
 
-ChunkFile find_earliest_file(ExtentIndex& index, const ChunkFile& oldest, std::uint64_t capacity_bytes,
-                             StorageTime last_jump_time) {
+ChunkFile find_earliest_file(ExtentIndex& index, const ChunkFile& oldest, std::uint64_t capacity_bytes) {
   std::optional<StorageTime> recent_time;
   const auto is_protected = [&](const ChunkFile& file) {
-    if (get_creation_time(file.number) <= last_jump_time || !has_arrived_after(file, oldest)) return false;
+    if (!has_arrived_after(file, oldest)) return false;
     if (!recent_time) recent_time = index.find_start_of_newest_bytes(capacity_bytes / 2);
     return file.newest_stored_at >= *recent_time;
   };

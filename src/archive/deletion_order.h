@@ -6,9 +6,7 @@ namespace ridgeline::archive {
 
 // The file to delete first for lack of space: `oldest`, unless another one has earlier footage. Ages exclude a node's
 // downtime, so its footage from before an outage seems younger than what it has copied from its peers since.
-// Late backfill does not precede `oldest` until half of `capacity_bytes` has arrived after it. Only a file that was
-// created after `last_jump_time`, the storage clock's, counts as such: restored files can seem to be recent arrivals.
-ChunkFile find_earliest_file(ExtentIndex& index, const ChunkFile& oldest, std::uint64_t capacity_bytes,
-                             StorageTime last_jump_time);
+// Late backfill does not precede `oldest` until half of `capacity_bytes` has arrived after it.
+ChunkFile find_earliest_file(ExtentIndex& index, const ChunkFile& oldest, std::uint64_t capacity_bytes);
 
 }  // namespace ridgeline::archive

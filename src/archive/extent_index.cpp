@@ -39,22 +39,7 @@ Extent parse_extent(Row row) {
   return extent;
 }
 
-// -1 stands for none.
-std::int64_t to_offset_column(std::optional<std::uint64_t> offset) {
-  return offset ? static_cast<std::int64_t>(*offset) : -1;
-}
-std::optional<std::uint64_t> parse_offset(std::int64_t column) {
-  return column < 0 ? std::nullopt : std::optional<std::uint64_t>(column);
-}
-
-ChunkFile parse_file(Row row) {
-  return {row[0],
-          static_cast<std::uint64_t>(row[1]),
-          StorageTime{Duration{row[2]}},
-          row[4] != 0,
-          parse_offset(row[5]),
-          parse_offset(row[6])};
-}
+ChunkFile parse_file(Row row) { return {row[0], static_cast<std::uint64_t>(row[1]), StorageTime{Duration{row[2]}}}; }
 
 template <typename Parse>
 auto find_row(SqliteDatabase& database, const char* sql, std::initializer_list<std::int64_t> parameters,
@@ -65,18 +50,6 @@ auto find_row(SqliteDatabase& database, const char* sql, std::initializer_list<s
     return false;
   });
   return result;
-}
-
-// `sql` selects begin_utc and end_utc, and has the parameters of visit_extents() by time.
-std::vector<TimeRange> select_times(SqliteDatabase& database, const char* sql, CameraId camera, TimeRange times) {
-  std::vector<TimeRange> ranges;
-  database.execute(sql,
-                   {camera, to_column(times.begin), to_column(times.end + kMaxExtentDuration), to_column(times.end)},
-                   [&](Row row) {
-                     ranges.push_back({UtcTime{Duration{row[0]}}, UtcTime{Duration{row[1]}}});
-                     return true;
-                   });
-  return ranges;
 }
 
 std::int64_t parse_integer(Row row) { return row[0]; }
@@ -104,67 +77,43 @@ void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, File
 }
 
 ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_(path, is_discarded) {
-  const std::int64_t version = find_row(database_, "PRAGMA user_version", {}, parse_integer).value_or(0);
-  if (version < 0 || version > kSchemaVersion) {
-    clear();
-  } else if (version < kSchemaVersion) {
-    database_.run_transaction([&] { create_schema(version); });
-  }
+  if (find_row(database_, "PRAGMA user_version", {}, parse_integer) != kSchemaVersion) clear();
 }
 
 void ExtentIndex::clear() {
   database_.reset();
-  database_.run_transaction([&] { create_schema(0); });
-}
-
-// New columns rewrite no row, so the upgrade needs little space.
-void ExtentIndex::create_schema(std::int64_t version) {
-  if (version < 3) create_version_3_schema(version);
-  database_.execute_script(R"(
-      ALTER TABLE files ADD COLUMN has_unchecked_dates INTEGER DEFAULT 1;
-      ALTER TABLE files ADD COLUMN scanned_length INTEGER DEFAULT -1;
-      ALTER TABLE files ADD COLUMN damage_offset INTEGER DEFAULT -1;
-      CREATE INDEX unchecked_files ON files (number) WHERE has_unchecked_dates;
-      ALTER TABLE extents ADD COLUMN has_estimated_dates INTEGER DEFAULT 0;
-      CREATE INDEX estimated_extents ON extents (camera, end_utc, begin_utc) WHERE has_estimated_dates;)");
-  database_.execute_script(("PRAGMA user_version = " + std::to_string(kSchemaVersion)).c_str());
+  database_.run_transaction([&] { create_schema(); });
 }
 
 // Losing the last transactions is safe: a boot indexes the files that the index does not list. In `expired_blocks`,
 // `capacity_bytes` holds the retention period in microseconds unless `is_early`, or 0 if that is unknown. A row without
 // an `end_block` only records its epoch.
-void ExtentIndex::create_version_3_schema(std::int64_t version) {
-  if (version == 1) {
-    database_.execute_script("ALTER TABLE files ADD COLUMN is_held INTEGER DEFAULT 0; DROP INDEX files_by_age");
-  }
+// Only 0.8.0 sets the last three columns of `files`.
+void ExtentIndex::create_schema() {
   database_.execute_script(R"(
-      CREATE TABLE IF NOT EXISTS files (
-          number INTEGER PRIMARY KEY, size_bytes INTEGER, newest_stored_at INTEGER, is_held INTEGER DEFAULT 0);
-      CREATE INDEX IF NOT EXISTS files_by_age ON files (is_held, newest_stored_at);
-      CREATE TABLE IF NOT EXISTS extents (
-          camera INTEGER, begin_block INTEGER, end_block INTEGER, begin_utc INTEGER, end_utc INTEGER,
-          file INTEGER, record_offset INTEGER, PRIMARY KEY (camera, end_block)) WITHOUT ROWID;
-      CREATE INDEX IF NOT EXISTS extents_by_time ON extents (camera, end_utc, begin_utc, begin_block);
-      CREATE INDEX IF NOT EXISTS extents_by_file ON extents (file);
-      CREATE TABLE IF NOT EXISTS reversals (
+      CREATE TABLE files (
+          number INTEGER PRIMARY KEY, size_bytes INTEGER, newest_stored_at INTEGER, is_held INTEGER,
+          has_unchecked_dates INTEGER, scanned_length INTEGER, damage_offset INTEGER);
+      CREATE INDEX files_by_age ON files (is_held, newest_stored_at);
+      CREATE INDEX unchecked_files ON files (number) WHERE has_unchecked_dates;
+      CREATE TABLE extents (
+          camera INTEGER, begin_block INTEGER, end_block INTEGER, begin_utc INTEGER, end_utc INTEGER, file INTEGER,
+          record_offset INTEGER, has_estimated_dates INTEGER, PRIMARY KEY (camera, end_block)) WITHOUT ROWID;
+      CREATE INDEX extents_by_time ON extents (camera, end_utc, begin_utc, begin_block);
+      CREATE INDEX extents_by_file ON extents (file);
+      CREATE INDEX estimated_extents ON extents (camera, end_utc, begin_utc) WHERE has_estimated_dates;
+      CREATE TABLE reversals (
           camera INTEGER, high_utc INTEGER, low_utc INTEGER, PRIMARY KEY (camera, high_utc, low_utc)) WITHOUT ROWID;
       CREATE TABLE expired_blocks (
           camera INTEGER, epoch INTEGER, is_early INTEGER, end_block INTEGER, end_utc INTEGER, capacity_bytes INTEGER,
           PRIMARY KEY (camera, epoch, is_early)) WITHOUT ROWID;)");
-  if (version > 0) {
-    // These versions did not record why blocks had expired.
-    database_.execute_script(
-        "INSERT INTO expired_blocks (camera, epoch, is_early) SELECT camera, epoch, 0 FROM expired; DROP TABLE "
-        "expired");
-  }
+  database_.execute_script(("PRAGMA user_version = " + std::to_string(kSchemaVersion)).c_str());
 }
 
 void ExtentIndex::add_file(const ChunkFile& file, std::span<const Extent> extents) {
   database_.run_transaction([&] {
-    database_.execute("INSERT OR REPLACE INTO files VALUES (?, ?, ?, 0, ?, ?, ?)",
-                      {file.number, static_cast<std::int64_t>(file.size_bytes), to_column(file.newest_stored_at),
-                       file.has_unchecked_dates ? 1 : 0, to_offset_column(file.scanned_length),
-                       to_offset_column(file.damage_offset)});
+    database_.execute("INSERT OR REPLACE INTO files VALUES (?, ?, ?, 0, 0, -1, -1)",
+                      {file.number, static_cast<std::int64_t>(file.size_bytes), to_column(file.newest_stored_at)});
     for (const Extent& extent : extents) {
       std::vector<Extent> overlapping;
       visit_extents(extent.camera, extent.blocks, [&](const Extent& other) {
@@ -236,14 +185,6 @@ void ExtentIndex::replace_extent(const Extent& old_extent, std::span<const Exten
   });
 }
 
-void ExtentIndex::replace_damaged_extent(const Extent& old_extent, std::span<const Extent> new_extents) {
-  database_.run_transaction([&] {
-    database_.execute("UPDATE files SET damage_offset = ? WHERE number = ?",
-                      {to_offset_column(old_extent.record_offset), old_extent.file});
-  });
-  replace_extent(old_extent, new_extents);
-}
-
 void ExtentIndex::mark_file_held(FileNumber number) {
   database_.run_transaction([&] { database_.execute("UPDATE files SET is_held = 1 WHERE number = ?", {number}); });
 }
@@ -252,16 +193,13 @@ void ExtentIndex::unmark_held_files() {
   database_.run_transaction([&] { database_.execute("UPDATE files SET is_held = 0 WHERE is_held = 1", {}); });
 }
 
-void ExtentIndex::mark_file_checked(FileNumber number) {
-  database_.run_transaction(
-      [&] { database_.execute("UPDATE files SET has_unchecked_dates = 0 WHERE number = ?", {number}); });
-}
-
-std::optional<FileNumber> ExtentIndex::find_unchecked_file_below(FileNumber number) {
-  return find_row(database_,
-                  "SELECT number FROM files INDEXED BY unchecked_files WHERE has_unchecked_dates AND number < ? ORDER "
-                  "BY number DESC",
-                  {number}, parse_integer);
+void ExtentIndex::remove_unchecked_files() {
+  std::vector<FileNumber> numbers;
+  database_.execute("SELECT number FROM files NOT INDEXED WHERE has_unchecked_dates", {}, [&](Row row) {
+    numbers.push_back(row[0]);
+    return true;
+  });
+  for (const FileNumber number : numbers) remove_file(number);
 }
 
 std::optional<StorageTime> ExtentIndex::find_newest_stored_at(BlockKey key) {
@@ -343,20 +281,15 @@ void ExtentIndex::visit_extents(CameraId camera, TimeRange times, const ExtentVi
 }
 
 std::vector<TimeRange> ExtentIndex::list_estimated_times(CameraId camera, TimeRange times) {
-  return select_times(database_,
-                      "SELECT begin_utc, end_utc FROM extents INDEXED BY estimated_extents "
-                      "WHERE camera = ? AND end_utc > ? AND end_utc < ? AND begin_utc < ? AND has_estimated_dates",
-                      camera, times);
-}
-
-std::vector<TimeRange> ExtentIndex::list_unchecked_times(CameraId camera, TimeRange times) {
-  if (!find_unchecked_file_below(std::numeric_limits<FileNumber>::max())) return {};
-  return select_times(
-      database_,
-      "SELECT begin_utc, end_utc FROM extents INDEXED BY extents_by_time CROSS JOIN files ON number = file "
-      "WHERE camera = ? AND end_utc > ? AND end_utc < ? AND begin_utc < ? AND has_unchecked_dates "
-      "AND NOT has_estimated_dates",
-      camera, times);
+  std::vector<TimeRange> ranges;
+  database_.execute(
+      "SELECT begin_utc, end_utc FROM extents INDEXED BY estimated_extents "
+      "WHERE camera = ? AND end_utc > ? AND end_utc < ? AND begin_utc < ? AND has_estimated_dates",
+      {camera, to_column(times.begin), to_column(times.end + kMaxExtentDuration), to_column(times.end)}, [&](Row row) {
+        ranges.push_back({UtcTime{Duration{row[0]}}, UtcTime{Duration{row[1]}}});
+        return true;
+      });
+  return ranges;
 }
 
 // Outside reversals, time order is block order, so the first and last extents in time give the bounds.

@@ -12,7 +12,7 @@ struct Extent {
   TimeRange times;
   FileNumber file = 0;
   std::uint64_t record_offset = 0;
-  // Holds for all of the blocks or for none. Unreliable if the file `has_unchecked_dates`.
+  // Holds for all of the blocks or for none.
   bool has_estimated_dates = false;
 };
 
@@ -28,12 +28,6 @@ struct ChunkFile {
   FileNumber number = 0;
   std::uint64_t size_bytes = 0;
   StorageTime newest_stored_at = StorageTime::min();
-  // It was indexed by a version that did not record estimated dates.
-  bool has_unchecked_dates = false;
-  // These show that a restore has replaced the file: its length, with holes, if a scan has indexed it, and the offset
-  // of a record that was not intact.
-  std::optional<std::uint64_t> scanned_length;
-  std::optional<std::uint64_t> damage_offset;
 };
 
 // What made a file expire.
@@ -49,7 +43,7 @@ class ExtentIndex {
   // Visitors return whether to continue, and must not use the index.
   using ExtentVisitor = std::function<bool(const Extent&)>;
 
-  // Starts empty if `is_discarded`, or if the file at `path` has an unknown schema version.
+  // Starts empty if `is_discarded`, or if the file at `path` has another schema version.
   ExtentIndex(const std::string& path, bool is_discarded);
 
   // Where `extents` overlap existing ones, they replace them.
@@ -65,24 +59,20 @@ class ExtentIndex {
   // The blocks that went for lack of space no longer count as expired.
   void withdraw_early_expiry();
   void replace_extent(const Extent& old_extent, std::span<const Extent> new_extents);
-  // As replace_extent(), and sets the file's `damage_offset`.
-  void replace_damaged_extent(const Extent& old_extent, std::span<const Extent> new_extents);
   // Hides the file from find_oldest_file().
   void mark_file_held(FileNumber number);
   void unmark_held_files();
-  // Clears ChunkFile::has_unchecked_dates.
-  void mark_file_checked(FileNumber number);
   void clear();
   SqliteDatabase& get_database() { return database_; }
 
   std::vector<ChunkFile> list_files();
+  // Removes the files that 0.8.0 took over from an earlier index, and has not yet searched for estimated dates.
+  void remove_unchecked_files();
   std::optional<ChunkFile> find_oldest_file();
   // The `newest_stored_at` of the oldest file that is not held, and has at most `size_bytes` in such files after it.
   StorageTime find_start_of_newest_bytes(std::uint64_t size_bytes);
   // Of the file that holds block `key`.
   std::optional<StorageTime> find_newest_stored_at(BlockKey key);
-  // The highest file below `number` that has unchecked dates.
-  std::optional<FileNumber> find_unchecked_file_below(FileNumber number);
   // The file's first extent, in key order, with a block at or after `key`.
   std::optional<Extent> find_extent_in_file(FileNumber number, BlockKey key);
 
@@ -95,9 +85,8 @@ class ExtentIndex {
   void visit_extents(CameraId camera, BlockRange blocks, const ExtentVisitor& visitor);
   // Visits the extents that overlap `times`, in order of their end times. Omits the fields after `times`.
   void visit_extents(CameraId camera, TimeRange times, const ExtentVisitor& visitor);
-  // The times of the extents that overlap `times` and have estimated dates, and of those that may have.
+  // The times of the extents that overlap `times` and have estimated dates.
   std::vector<TimeRange> list_estimated_times(CameraId camera, TimeRange times);
-  std::vector<TimeRange> list_unchecked_times(CameraId camera, TimeRange times);
   // The least range that contains the extents that overlap `times`; {kEndBlockNumber, 0} if there are none.
   BlockRange find_block_bounds(CameraId camera, TimeRange times);
   // The lowest camera at or above `camera` that has extents.
@@ -112,9 +101,7 @@ class ExtentIndex {
   std::vector<CameraEpoch> list_expired_epochs();
 
  private:
-  // Upgrades from `version`, which is 0 for an empty database.
-  void create_schema(std::int64_t version);
-  void create_version_3_schema(std::int64_t version);
+  void create_schema();
   void insert_extent(const Extent& extent);
   void record_reversals(const Extent& extent);
   bool is_in_reversal(const Extent& extent);

@@ -82,7 +82,7 @@ std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now, Ex
   std::vector<Extent> extents = index_.list_file_extents(file.number);
   // The end of each held record, by its offset.
   std::map<std::uint64_t, std::uint64_t> records;
-  ChunkFile kept{.newest_stored_at = file.newest_stored_at, .has_unchecked_dates = file.has_unchecked_dates};
+  ChunkFile kept{.newest_stored_at = file.newest_stored_at};
   bool can_shrink = false;
   try {
     handle = files_.open_unshared_file(file.number);

@@ -17,12 +17,8 @@ struct SavedHold {
 };
 using SavedHolds = std::variant<std::vector<SavedHold>>;
 
-// A restore overwrites or skips the file `holds`. A copy that is named by its checksum survives either way.
+// 0.8.0 kept copies, which differ from the file `holds` if a backup was copied into the directory.
 constexpr std::string_view kCopyPrefix = "holds-";
-
-std::string format_copy_name(ByteView content) {
-  return fmt::format("{}{:016x}", kCopyPrefix, ByteReader(content).read<std::uint64_t>());
-}
 
 std::vector<std::string> list_copy_names(FileSystem& file_system) {
   std::vector<std::string> names = file_system.list_files();
@@ -31,17 +27,17 @@ std::vector<std::string> list_copy_names(FileSystem& file_system) {
 }
 
 SharedBytes read_hold_file(FileSystem& file_system, const std::string& name) {
-  const std::unique_ptr<File> file = file_system.open_file(name);
+  const std::unique_ptr<File> file = file_system.open_existing_file(name);
   return file->read(0, file->get_size());
 }
 
-void replace_hold_file(FileSystem& file_system, const std::string& name, const SharedBytes& content) {
+void replace_hold_file(FileSystem& file_system, const SharedBytes& content) {
   const std::string next_name = fmt::format("{}.next", kHoldFileName);
   if (std::ranges::binary_search(file_system.list_files(), next_name)) file_system.remove_file(next_name);
   const std::unique_ptr<File> file = file_system.open_file(next_name);
   file->append({&content, 1});
   file->sync();
-  file_system.rename_file(next_name, name);
+  file_system.rename_file(next_name, std::string(kHoldFileName));
   file_system.sync_directory();
 }
 
@@ -54,28 +50,18 @@ HoldStore::HoldStore(FileSystem& file_system) : file_system_(file_system) {
   } catch (const std::system_error& error) {
     if (!is_damage_error(error)) throw;
   }
-  if (!is_damaged_) return;
-  spdlog::error(
-      "the file \"{0}\" or a copy \"{0}-*\" is damaged or unreadable, so no footage is deleted until a peer restores "
-      "it; "
-      "without a peer, delete the damaged file, restart, and add any missing holds again",
-      kHoldFileName);
 }
 
 bool HoldStore::load_files() {
-  std::vector<std::string> copy_names = list_copy_names(file_system_);
+  const std::vector<std::string> copy_names = list_copy_names(file_system_);
+  std::vector<std::string> names = copy_names;
+  if (std::ranges::binary_search(file_system_.list_files(), kHoldFileName)) names.emplace_back(kHoldFileName);
   bool is_intact = true;
-  bool has_copy = true;
-  if (const std::string name(kHoldFileName); std::ranges::binary_search(file_system_.list_files(), name)) {
-    const SharedBytes content = read_hold_file(file_system_, name);
-    is_intact = load_records(content.view());
-    has_copy = is_intact && std::erase(copy_names, format_copy_name(content.view())) > 0;
-  }
-  for (const std::string& name : copy_names)
+  for (const std::string& name : names)
     is_intact = load_records(read_hold_file(file_system_, name).view()) && is_intact;
   is_damaged_ = !is_intact;
   is_unread_ = false;
-  return has_copy && copy_names.empty();
+  return copy_names.empty();
 }
 
 bool HoldStore::load_records(ByteView content) {
@@ -122,15 +108,10 @@ void HoldStore::save_changes() {
   writer.write(compute_checksum(encoded));
   writer.write_bytes(encoded);
 
-  const std::string copy_name = format_copy_name(content);
-  const SharedBytes shared_content(std::move(content));
-  replace_hold_file(file_system_, std::string(kHoldFileName), shared_content);
-  replace_hold_file(file_system_, copy_name, shared_content);
+  replace_hold_file(file_system_, SharedBytes(std::move(content)));
   has_changes_ = false;
   // A copy that stays only repeats these records.
-  for (const std::string& name : list_copy_names(file_system_)) {
-    if (name != copy_name) file_system_.remove_file(name);
-  }
+  for (const std::string& name : list_copy_names(file_system_)) file_system_.remove_file(name);
 }
 
 std::vector<TimeRange> HoldStore::list_held_times(CameraId camera) const {

@@ -40,7 +40,7 @@ class HoldStore {
   [[nodiscard]] std::uint64_t get_release_count() const { return release_count_; }
 
  private:
-  // Merges the file and its copies. Returns whether they are equal, and so need not be written again.
+  // Merges the file and its copies. Returns whether there are no copies.
   bool load_files();
   // Returns false if `content` is damaged.
   bool load_records(ByteView content);

@@ -9,8 +9,7 @@ namespace ridgeline::archive {
 // Makes the index agree with the chunk files on the disk, in bounded steps.
 class IndexRebuilder {
  public:
-  // Removes partial files, drops the rows of absent files, and queues the files that the index does not list or that a
-  // restore has replaced.
+  // Removes partial files, drops the rows of absent files, and queues the files that the index does not list.
   IndexRebuilder(DataFiles& files, ExtentIndex& index);
 
   [[nodiscard]] std::size_t get_remaining_file_count() const { return unindexed_files_.size(); }
@@ -26,8 +25,6 @@ class IndexRebuilder {
   std::optional<RecordScanner> scanner_;
   std::vector<Extent> extents_;
   std::uint64_t record_bytes_ = 0;
-  // The end of the records that follow one another from the file's start.
-  std::uint64_t intact_end_ = 0;
   StorageTime newest_stored_at_;
 };
 

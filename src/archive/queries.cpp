@@ -85,8 +85,7 @@ EstimateNotice list_estimates(Storage& storage, const TimelineRequest& request, 
   for (const Extent& extent : storage.get_store().list_log_extents(request.camera)) {
     if (extent.has_estimated_dates) estimated.push_back(extent.times);
   }
-  return {request.exchange, merge_time_ranges(std::move(estimated), times, kMinHoleDuration),
-          merge_time_ranges(storage.get_index().list_unchecked_times(request.camera, times), times, kMinHoleDuration)};
+  return {request.exchange, merge_time_ranges(std::move(estimated), times, kMinHoleDuration)};
 }
 
 InventoryReply list_inventory(Storage& storage, MonotonicTime now, const InventoryRequest& request, ArchiveId requester,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "wire/block_header.h"
 
@@ -100,13 +101,17 @@ std::optional<Record> read_directory(const ReadFunction& read, std::uint64_t off
 std::optional<Record> RecordScanner::scan_next() {
   if (std::optional<Record> record = read_directory(read_, offset_)) {
     offset_ = record->entries.back().get_media_end();
+    damaged_bytes_ += std::exchange(damaged_tail_bytes_, offset_ - std::min(offset_, file_size_));
     std::erase_if(record->entries, [&](const RecordEntry& entry) { return entry.get_media_end() > file_size_; });
     return record;
   }
   const SharedBytes window = read_(offset_ + 1, kSearchWindowBytes + kMagic.size() - 1);
   const ByteView bytes = window.view();
   const auto match = std::ranges::search(bytes, kMagic);
-  offset_ += 1 + (match.empty() ? kSearchWindowBytes : static_cast<std::size_t>(match.begin() - bytes.begin()));
+  const std::size_t skipped_bytes = match.empty() ? kSearchWindowBytes : match.begin() - bytes.begin();
+  damaged_tail_bytes_ += std::ranges::count_if(bytes.first(std::min(skipped_bytes, bytes.size())),
+                                               [](std::uint8_t byte) { return byte != 0; });
+  offset_ += 1 + skipped_bytes;
   return std::nullopt;
 }
 

@@ -58,12 +58,17 @@ class RecordScanner {
   // Reads a bounded amount, so it may return nothing before the end. Omits entries whose media is cut off.
   std::optional<Record> scan_next();
   [[nodiscard]] bool is_finished() const { return offset_ >= file_size_; }
-  [[nodiscard]] std::uint64_t get_file_size() const { return file_size_; }
+  // The skipped bytes, other than zeros, before the last record that was found.
+  [[nodiscard]] std::uint64_t get_damaged_bytes() const { return damaged_bytes_; }
+  // Those after it, or the bytes that it lacks.
+  [[nodiscard]] std::uint64_t get_damaged_tail_bytes() const { return damaged_tail_bytes_; }
 
  private:
   ReadFunction read_;
   std::uint64_t file_size_;
   std::uint64_t offset_ = 0;
+  std::uint64_t damaged_bytes_ = 0;
+  std::uint64_t damaged_tail_bytes_ = 0;
 };
 
 // Scans a file that is held in memory, for tests and fuzzing.

@@ -44,9 +44,8 @@ StorageTime Retention::delete_due_file(StorageTime now, const std::optional<Chun
   if (now >= expiry_time) return delete_file(now, *oldest, /*is_early=*/false);
   if (!needs_space) is_quota_excess_confirmed_ = false;
   if (needs_space && (is_freeing_disk_space() || confirm_quota_excess(now, needs_headroom))) {
-    const ChunkFile file = pending_file ? *pending_file
-                                        : find_earliest_file(index_, *oldest, limit_to_quota(measure_disk_capacity()),
-                                                             files_.get_last_jump_time());
+    const ChunkFile file =
+        pending_file ? *pending_file : find_earliest_file(index_, *oldest, limit_to_quota(measure_disk_capacity()));
     return delete_file(now, file, /*is_early=*/true);
   }
   oldest_file_ = oldest;
@@ -61,8 +60,7 @@ StorageTime Retention::delete_file(StorageTime now, const ChunkFile& file, bool 
     if (is_early) pending_file_ = file;
     return progress == kWait ? now + kHoldPollInterval : now;
   }
-  const ExpiryLimit limit{limits_.max_age,
-                          is_early ? std::optional(limit_to_quota(measure_disk_capacity())) : std::nullopt};
+  const ExpiryLimit limit{limits_.max_age, is_early ? std::optional(get_size_limit()) : std::nullopt};
   if (progress == kMustShrink) {
     deleted_bytes_ += hold_keeper_.shrink_file(file, now, limit);
   } else {
@@ -104,6 +102,12 @@ std::uint64_t Retention::measure_disk_capacity() {
   return std::min(files_.get_used_bytes() + files_.get_free_bytes(), kMaxCapacityBytes);
 }
 
+// Not the measured capacity alone: that lacks the space of removed files until the file system has freed it.
+std::uint64_t Retention::get_size_limit() {
+  if (!is_freeing_disk_space()) return limits_.quota_bytes;
+  return limit_to_quota(std::max(measure_disk_capacity(), full_disk_capacity_.value_or(0)));
+}
+
 std::uint64_t Retention::limit_to_quota(std::uint64_t size_bytes) const {
   return limits_.quota_bytes == 0 ? size_bytes : std::min(size_bytes, limits_.quota_bytes);
 }
@@ -138,12 +142,14 @@ void Retention::handle_disk_full(StorageTime now) {
   if (!has_recent_disk_full_error(now)) first_disk_full_time_ = now;
   last_disk_full_time_ = now;
   const std::uint64_t capacity_bytes = measure_disk_capacity();
-  if (now - first_disk_full_time_ >= kDiskFullGracePeriod) full_disk_capacity_ = capacity_bytes;
   // A disk that is too small fills again and again at the same capacity. Waiting each time would stop the recording.
   const std::uint64_t tolerance_bytes = kCapacityToleranceSegments * log_.get_target_bytes();
-  if (!full_disk_capacity_ || capacity_bytes + tolerance_bytes < *full_disk_capacity_ ||
-      capacity_bytes > *full_disk_capacity_ + tolerance_bytes) {
-    return;
+  const bool is_capacity_known =
+      full_disk_capacity_ && capacity_bytes <= *full_disk_capacity_ + tolerance_bytes &&
+      capacity_bytes + files_.count_recently_removed_bytes() + tolerance_bytes >= *full_disk_capacity_;
+  if (!is_capacity_known) {
+    if (now - first_disk_full_time_ < kDiskFullGracePeriod) return;
+    full_disk_capacity_ = capacity_bytes;
   }
   const std::uint64_t used_bytes = files_.get_used_bytes();
   const std::uint64_t needed_bytes = log_.get_needed_free_bytes();

@@ -44,6 +44,8 @@ class Retention {
   [[nodiscard]] bool has_recent_disk_full_error(StorageTime now) const;
   // What the data files could use of the disk.
   std::uint64_t measure_disk_capacity();
+  // The size that an early deletion enforces.
+  std::uint64_t get_size_limit();
   [[nodiscard]] std::uint64_t limit_to_quota(std::uint64_t size_bytes) const;
   bool is_over_size_limit(bool needs_headroom);
   [[nodiscard]] bool is_over_quota(std::uint64_t held_bytes, bool needs_headroom) const;

@@ -4,7 +4,6 @@
 #include <sqlite3.h>
 
 #include <filesystem>
-#include <fstream>
 #include <system_error>
 #include <utility>
 
@@ -15,7 +14,6 @@ namespace {
 
 // The default of 4 MB would take all that retention may free on a small disk.
 constexpr int kMaxLogPageCount = 100;
-constexpr const char* kClosedSuffix = "-closed";
 
 }  // namespace
 
@@ -23,15 +21,13 @@ std::int64_t SqliteDatabase::Row::operator[](int column) const { return sqlite3_
 
 SqliteDatabase::SqliteDatabase(std::string path, bool is_discarded)
     : path_(std::move(path)), connection_(nullptr, sqlite3_close) {
-  if (std::error_code error; !path_.empty() && std::filesystem::exists(path_ + kClosedSuffix, error)) {
-    for (const char* suffix : {"-wal", kClosedSuffix}) std::filesystem::remove(path_ + suffix, error);
-  }
   if (is_discarded || !std::filesystem::exists(path_) || std::filesystem::is_empty(path_)) {
     reset();
     return;
   }
   open_connection(path_);
-  if (!has_checksums(connection_.get())) add_checksums();
+  // Releases before 0.6.0 wrote none.
+  if (!has_checksums(connection_.get())) reset();
 }
 
 // The checkpoint that closing starts would leave a mix of old and new pages if it found a damaged one.
@@ -41,11 +37,6 @@ SqliteDatabase::~SqliteDatabase() {
   close_connection();
   std::error_code error;
   std::filesystem::remove(path_, error);
-}
-
-void SqliteDatabase::mark_closed(const std::string& path) {
-  if (std::error_code error; path.empty() || std::filesystem::exists(path + "-wal", error) || error) return;
-  const std::ofstream marker(path + kClosedSuffix);
 }
 
 // A power loss may drop the last transactions. The exclusive lock comes first, since otherwise the first read creates
@@ -82,27 +73,6 @@ void SqliteDatabase::close_connection() {
 
 void SqliteDatabase::remove_files() const {
   for (const char* suffix : {"-wal", "-shm", "-journal", ""}) std::filesystem::remove(path_ + suffix);
-}
-
-void SqliteDatabase::add_checksums() {
-  bool is_intact = false;
-  execute("SELECT integrity_check = 'ok' FROM pragma_integrity_check(1)", {}, [&](Row row) {
-    is_intact = row[0] == 1;
-    return false;
-  });
-  if (!is_intact) throw CorruptIndexError("index " + path_ + " fails SQLite's integrity check");
-  const std::string next_path = path_ + ".next";
-  std::filesystem::remove(next_path);
-  const std::unique_ptr<char, void (*)(void*)> sql(sqlite3_mprintf("VACUUM INTO %Q", next_path.c_str()), sqlite3_free);
-  if (sqlite3_exec(connection_.get(), sql.get(), nullptr, nullptr, nullptr) != SQLITE_OK) {
-    spdlog::warn("index {} gets its checksums at the next start: {}", path_, sqlite3_errmsg(connection_.get()));
-    std::filesystem::remove(next_path);
-    return;
-  }
-  close_connection();
-  remove_files();
-  std::filesystem::rename(next_path, path_);
-  open_connection(path_);
 }
 
 void SqliteDatabase::execute_script(const char* sql) {

@@ -46,10 +46,6 @@ class SqliteDatabase {
   SqliteDatabase& operator=(const SqliteDatabase&) = delete;
   ~SqliteDatabase();
 
-  // Records that the database at `path` has no write-ahead log, unless it has. The next connection then discards one,
-  // which is from a backup and would mix old pages with new ones.
-  static void mark_closed(const std::string& path);
-
   void execute_script(const char* sql);
   // `sql` must be a string literal: its address identifies the cached statement. `visitor` must not run the same one.
   void execute(const char* sql, std::initializer_list<std::int64_t> parameters, const RowVisitor& visitor = {});
@@ -66,8 +62,6 @@ class SqliteDatabase {
   void close_connection();
   void remove_files() const;
   void commit_transaction();
-  // Verifies and rewrites a file of an earlier release.
-  void add_checksums();
   void check_result(int result) const;
 
   std::string path_;

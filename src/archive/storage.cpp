@@ -1,5 +1,7 @@
 #include "archive/storage.h"
 
+#include <spdlog/spdlog.h>
+
 namespace ridgeline::archive {
 namespace {
 
@@ -27,7 +29,13 @@ Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& confi
       hold_keeper_(files, log_, index_, store_, holds_),
       retention_(files, log_, index_, holds_, hold_keeper_, {config.retention, config.quota_bytes}),
       oldest_footage_(files),
-      scrubber_(files, index_, store_, config.scrub_period, get_time(now)) {}
+      scrubber_(files, index_, store_, config.scrub_period, get_time(now)) {
+  if (!holds_.is_damaged()) return;
+  spdlog::error(
+      "the file \"{}\" is damaged or unreadable, so no footage is deleted until a peer restores it; without a peer, "
+      "delete the damaged file, restart, and add any missing holds again",
+      kHoldFileName);
+}
 
 std::vector<BlockKey> Storage::commit_blocks(MonotonicTime now) {
   const std::size_t size_bytes = log_.get_uncommitted_bytes();
@@ -47,7 +55,6 @@ MonotonicTime Storage::run_maintenance(MonotonicTime now, bool defers_scrub) {
   // Compaction waits until retention has made room for its output.
   if (retention_deadline > time) deadline = std::min(deadline, compactor_.poll(time));
   if (oldest_footage_.run_step(retention_.get_oldest_file())) deadline = time;
-  if (!defers_scrub) deadline = std::min(deadline, estimate_scanner_.poll(time));
   return clock_origin_ +
          std::min(deadline, defers_scrub ? time + kScrubDeferral : scrubber_.poll(time)).time_since_epoch();
 }

@@ -2,7 +2,6 @@
 
 #include "archive/archive_node.h"
 #include "archive/compactor.h"
-#include "archive/estimate_scanner.h"
 #include "archive/hold_store.h"
 #include "archive/index_rebuilder.h"
 #include "archive/oldest_footage.h"
@@ -38,6 +37,7 @@ class Storage {
   [[nodiscard]] bool has_room() const { return !log_.is_backlog_full(); }
   bool take_regained_space() { return retention_.take_regained_space(); }
   [[nodiscard]] bool is_retention_shortened() const { return retention_.is_shortened(); }
+  [[nodiscard]] std::uint64_t get_expired_bytes() const { return retention_.get_deleted_bytes(); }
   [[nodiscard]] Duration get_oldest_footage_age(MonotonicTime now) const;
   void visit_metrics(const MetricVisitor& visitor) const;
 
@@ -54,7 +54,6 @@ class Storage {
   Retention retention_;
   OldestFootage oldest_footage_;
   Scrubber scrubber_;
-  EstimateScanner estimate_scanner_{index_, store_};
 };
 
 }  // namespace ridgeline::archive

@@ -1,6 +1,7 @@
 #include <map>
 
 #include "archive/client_request.h"
+#include "archive/footage_summary.h"
 #include "archive/time_ranges.h"
 
 namespace ridgeline::archive {
@@ -8,7 +9,8 @@ namespace {
 
 constexpr std::ptrdiff_t kMaxRangeCount = 4096;
 
-// A union of ranges inside `bounds`. Beyond kMaxRangeCount ranges, it joins those that are close.
+// A union of ranges inside `bounds`. Beyond kMaxRangeCount ranges, it joins those that are close, so it suits
+// only marks that may safely cover too much.
 class BoundedRangeSet {
  public:
   explicit BoundedRangeSet(TimeRange bounds) : bounds_(bounds) {}
@@ -66,16 +68,7 @@ class TimelineRequestState final : public ClientRequest {
   }
 
   void deliver_result(MonotonicTime now) override {
-    const FootageState gap_state = is_complete_ ? FootageState::kNoFootage : FootageState::kUnavailable;
-    std::vector<TimelineRange> ranges;
-    UtcTime position = times_.begin;
-    for (const TimeRange& range : footage_.get_ranges()) {
-      if (position < range.begin) ranges.push_back({position, range.begin, gap_state});
-      ranges.push_back({range.begin, range.end, FootageState::kFootage});
-      position = range.end;
-    }
-    if (position < times_.end) ranges.push_back({position, times_.end, gap_state});
-    callback_(now, {std::move(ranges), estimated_.get_ranges(), unchecked_.get_ranges()});
+    callback_(now, {footage_.list_ranges(is_complete_), estimated_.get_ranges(), unchecked_.get_ranges()});
   }
 
  private:
@@ -98,7 +91,7 @@ class TimelineRequestState final : public ClientRequest {
       append_ranges(checked, subtract_time_ranges(covered, normalize(notice->second.unchecked)));
     }
     notices_.clear();
-    footage_.add_ranges(footage);
+    footage_.append_footage(normalize(footage));
     estimated_.add_ranges(estimated);
     unchecked_.add_ranges(subtract_time_ranges(normalize(footage), normalize(checked)));
   }
@@ -109,7 +102,7 @@ class TimelineRequestState final : public ClientRequest {
   QuorumQuery<TimelineRequest, TimelineReply> query_;
   // Of the current round.
   std::map<ArchiveId, EstimateNotice> notices_;
-  BoundedRangeSet footage_{times_};
+  FootageSummary footage_{times_};
   BoundedRangeSet estimated_{times_};
   BoundedRangeSet unchecked_{times_};
   bool is_complete_ = true;

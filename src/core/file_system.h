@@ -35,6 +35,8 @@ class File {
   virtual void set_direct_writes(bool /*is_enabled*/) {}
   // Drops the synced pages below `end_offset` from the page cache. Only a hint, so it never fails.
   virtual void evict_pages(std::uint64_t /*end_offset*/) {}
+  // Announces reads of a range, so that the disk transfers it in one request, and nothing beyond it. Only a hint.
+  virtual void prefetch_range(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) {}
 };
 
 // A node's data directory. Every method blocks, and throws std::system_error on an I/O error.
@@ -44,6 +46,8 @@ class FileSystem {
 
   // Creates the file if it does not exist.
   virtual std::unique_ptr<File> open_file(const std::string& name) = 0;
+  // For reading. Throws ENOENT if the file does not exist.
+  virtual std::unique_ptr<File> open_existing_file(const std::string& name);
   // Sorted by name.
   virtual std::vector<std::string> list_files() = 0;
   // Replaces `new_name` atomically.
@@ -53,6 +57,9 @@ class FileSystem {
   virtual void sync_directory() = 0;
   // The space that this process can still use.
   virtual std::uint64_t get_free_bytes() { return std::numeric_limits<std::int64_t>::max(); }
+  // Changes when another method finds that the directory has been unmounted or mounted again. Open files and earlier
+  // listings are then those of another file system. Does not block.
+  [[nodiscard]] virtual std::uint64_t get_mount_generation() const { return 0; }
 };
 
 }  // namespace ridgeline

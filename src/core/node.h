@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/file_system.h"
 #include "core/key.h"
@@ -21,6 +23,16 @@ class WallClock {
 // Runs `task` on another thread.
 using BackgroundRunner = std::function<void(std::function<void()> task)>;
 
+class DiskQueue;
+
+struct Disk {
+  // For the operator.
+  std::string name;
+  FileSystem* file_system = nullptr;
+  // If null, the node makes the blocking calls itself.
+  DiskQueue* queue = nullptr;
+};
+
 // What a runtime lends to one boot of a node. The pointers outlive the node; those that its role does not use may be
 // null, except `observer`.
 struct NodeContext {
@@ -38,6 +50,9 @@ struct NodeContext {
   // Does not block.
   std::function<NodeInfo()> get_node_info = [] { return NodeInfo{}; };
   std::function<void(std::string_view message)> log_warning = [](std::string_view /*message*/) {};
+  // An archive node's queue for `file_system`, as in Disk, and the further disks that hold its compacted footage.
+  DiskQueue* disk_queue = nullptr;
+  std::vector<Disk> footage_disks;
 };
 
 // Names are snake_case.

@@ -95,12 +95,12 @@ void ArchiveProxy::send_timeline(RequestId request, const ArchiveTimeline& timel
   for (const auto& [begin, end] : timeline.estimated_dates) dates.estimated_spans.push_back({begin, end});
   for (const auto& [begin, end] : timeline.unchecked_dates) dates.unchecked_spans.push_back({begin, end});
   if (!dates.estimated_spans.empty() || !dates.unchecked_spans.empty()) viewer_.send(dates);
-  TimelineReply reply{.request = request};
+  TimelineReply reply{.request = request, .outcome = ArchiveOutcome::kComplete};
   for (const auto& [begin, end, state] : timeline.ranges) {
-    if (state == FootageState::kFootage) reply.spans.push_back({begin, end});
-    if (state == FootageState::kUnavailable) reply.unavailable_spans.push_back({begin, end});
+    if (state == FootageState::kNoFootage) continue;
+    (state == FootageState::kFootage ? reply.spans : reply.unavailable_spans).push_back({begin, end});
+    if (state == FootageState::kUnavailable) reply.outcome = ArchiveOutcome::kUnavailable;
   }
-  reply.outcome = reply.unavailable_spans.empty() ? ArchiveOutcome::kComplete : ArchiveOutcome::kUnavailable;
   viewer_.send(reply);
 }
 

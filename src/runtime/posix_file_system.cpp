@@ -15,12 +15,13 @@
 #include <boost/asio/thread_pool.hpp>
 #include <chrono>
 #include <climits>
+#include <mutex>
 #include <optional>
 #include <system_error>
 #include <thread>
 #include <utility>
 
-#include "runtime/directory_lock.h"
+#include "runtime/directory_mount.h"
 
 namespace ridgeline {
 namespace {
@@ -64,7 +65,8 @@ class DirectMode {
 
 class PosixFile final : public File {
  public:
-  explicit PosixFile(std::filesystem::path path) : path_(std::move(path)), descriptor_(open_data_file(path_)) {}
+  PosixFile(std::filesystem::path path, FileDescriptor descriptor)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
 
   void append(std::span<const SharedBytes> pieces) override { write_at(get_size(), pieces); }
 
@@ -120,6 +122,12 @@ class PosixFile final : public File {
   void evict_pages(std::uint64_t end_offset) override {
     // A length of 0 would mean the whole file.
     if (end_offset > 0) ::posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(end_offset), POSIX_FADV_DONTNEED);
+  }
+
+  void prefetch_range(std::uint64_t offset, std::uint64_t size_bytes) override {
+    if (size_bytes == 0) return;
+    ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
+    ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes), POSIX_FADV_WILLNEED);
   }
 
   [[nodiscard]] std::uint64_t get_size() const override { return static_cast<std::uint64_t>(read_status().st_size); }
@@ -203,15 +211,24 @@ class PosixFile final : public File {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  explicit PosixFileSystem(std::filesystem::path directory)
-      : directory_(std::move(directory)), descriptor_(lock_directory(directory_)) {}
+  PosixFileSystem(const std::filesystem::path& directory, DirectoryAccess access)
+      : directory_(directory), mount_(directory, /*is_locked=*/access != DirectoryAccess::kReadOnly) {
+    if (access == DirectoryAccess::kCreate) mount_.create_directory();
+  }
   ~PosixFileSystem() override { is_closing_ = true; }
 
   std::unique_ptr<File> open_file(const std::string& name) override {
-    return std::make_unique<PosixFile>(directory_ / name);
+    mount_.get_descriptor();
+    return std::make_unique<PosixFile>(directory_ / name, open_data_file(directory_ / name));
+  }
+
+  std::unique_ptr<File> open_existing_file(const std::string& name) override {
+    mount_.get_descriptor();
+    return std::make_unique<PosixFile>(directory_ / name, open_path(directory_ / name, O_RDONLY));
   }
 
   std::vector<std::string> list_files() override {
+    mount_.get_descriptor();
     std::vector<std::string> names;
     for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
       if (entry.is_regular_file()) names.push_back(entry.path().filename());
@@ -221,6 +238,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void rename_file(const std::string& old_name, const std::string& new_name) override {
+    mount_.get_descriptor();
     std::filesystem::rename(directory_ / old_name, directory_ / new_name);
   }
 
@@ -228,6 +246,7 @@ class PosixFileSystem final : public FileSystem {
   // to its size. For a large file, a background thread holds that reference.
   void remove_file(const std::string& name) override {
     constexpr std::uintmax_t kLargeFileBytes = std::uintmax_t{64} << 20;
+    mount_.get_descriptor();
     const std::filesystem::path path = directory_ / name;
     const bool is_large = std::filesystem::file_size(path) >= kLargeFileBytes;
     FileDescriptor file(is_large ? ::open(path.c_str(), O_WRONLY | O_CLOEXEC) : -1);
@@ -236,10 +255,16 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void sync_directory() override {
-    check_call("sync", directory_, [&] { return ::fsync(descriptor_.get()); });
+    const std::shared_ptr<const FileDescriptor> descriptor = mount_.get_descriptor();
+    check_call("sync", directory_, [&] { return ::fsync(descriptor->get()); });
   }
 
-  std::uint64_t get_free_bytes() override { return std::filesystem::space(directory_).available; }
+  std::uint64_t get_free_bytes() override {
+    mount_.get_descriptor();
+    return std::filesystem::space(directory_).available;
+  }
+
+  [[nodiscard]] std::uint64_t get_mount_generation() const override { return mount_.get_generation(); }
 
  private:
   // With the mount option `discard`, freeing a whole file in one call stalls the disk's syncs for up to 1 ms per
@@ -251,21 +276,21 @@ class PosixFileSystem final : public FileSystem {
     // Another hard link, such as a backup's, must keep its content.
     if (::fstat(file, &status) != 0 || status.st_nlink > 0) return;
     // Without this, a power loss could restore the name of a truncated file. Linux reports a writeback error once
-    // per descriptor, so using descriptor_ could hide one from sync_directory().
+    // per descriptor, so using that of mount_ could hide one from sync_directory().
     const FileDescriptor directory(::open(directory_.c_str(), O_RDONLY | O_CLOEXEC));
     if (::fsync(directory.get()) != 0) return;
     for (off_t size_bytes = status.st_size - kStepBytes; size_bytes > 0; size_bytes -= kStepBytes) {
-      if (must_free_at_once(status.st_size) || ::ftruncate(file, size_bytes) != 0) return;
+      if (must_free_at_once(file, status.st_size) || ::ftruncate(file, size_bytes) != 0) return;
       std::this_thread::sleep_for(kStepInterval);
     }
   }
 
   // Steps must not delay the exit, let removed files accumulate, or prolong a full disk, which makes retention delete
   // more footage.
-  [[nodiscard]] bool must_free_at_once(off_t file_size_bytes) const {
+  [[nodiscard]] bool must_free_at_once(int file, off_t file_size_bytes) const {
     constexpr int kMaxBacklogFileCount = 3;
     struct statvfs disk {};
-    return is_closing_ || pending_task_count_ > kMaxBacklogFileCount || ::fstatvfs(descriptor_.get(), &disk) != 0 ||
+    return is_closing_ || pending_task_count_ > kMaxBacklogFileCount || ::fstatvfs(file, &disk) != 0 ||
            std::cmp_less(disk.f_bavail * disk.f_frsize, file_size_bytes);
   }
 
@@ -274,7 +299,7 @@ class PosixFileSystem final : public FileSystem {
   void run_in_background(Task task) {
     constexpr int kMaxPendingTaskCount = 256;
     if (pending_task_count_ >= kMaxPendingTaskCount) return;
-    if (!worker_) worker_.emplace(1);
+    std::call_once(worker_flag_, [this] { worker_.emplace(1); });
     ++pending_task_count_;
     boost::asio::post(*worker_, [this, task = std::move(task)]() mutable {
       task();
@@ -283,17 +308,19 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::filesystem::path directory_;
-  FileDescriptor descriptor_;
+  // Consulted before each use of a path, which could otherwise lead to the file system below the mount point.
+  DirectoryMount mount_;
   std::atomic<int> pending_task_count_ = 0;
   std::atomic<bool> is_closing_ = false;
+  std::once_flag worker_flag_;
   std::optional<boost::asio::thread_pool> worker_;
 };
 
 }  // namespace
 
-std::unique_ptr<FileSystem> make_posix_file_system(const std::filesystem::path& directory) {
-  const bool is_new = !std::filesystem::exists(directory);
-  auto file_system = std::make_unique<PosixFileSystem>(directory);
+std::unique_ptr<FileSystem> make_posix_file_system(const std::filesystem::path& directory, DirectoryAccess access) {
+  const bool is_new = access == DirectoryAccess::kCreate && !std::filesystem::exists(directory);
+  auto file_system = std::make_unique<PosixFileSystem>(directory, access);
   if (is_new) {
     const FileDescriptor parent = open_path(directory / "..", O_RDONLY | O_DIRECTORY);
     check_call("sync", directory / "..", [&] { return ::fsync(parent.get()); });

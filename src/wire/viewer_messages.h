@@ -213,7 +213,8 @@ struct TimelineReply {
   ArchiveOutcome outcome = ArchiveOutcome::kUnavailable;
   // Where footage exists, in time order.
   std::vector<FootageSpan> spans;
-  // Where too few archive nodes answered to tell. The rest of the range has no footage.
+  // Where too few archive nodes answered to tell or, with kComplete, where footage has too many holes to list. The rest
+  // of the range has no footage.
   std::vector<FootageSpan> unavailable_spans;
 };
 

@@ -24,13 +24,17 @@ class FailingFileSystem final : public FileSystem {
   void remove_file(const std::string& name) override {
     check_online();
     check_inode(name);
+    const std::uint64_t used_bytes = inner_.get_used_bytes();
     inner_.remove_file(name);
+    if (limits_.unfreed_bytes) *limits_.unfreed_bytes += used_bytes - inner_.get_used_bytes();
   }
   void sync_directory() override { inner_.sync_directory(); }
   std::uint64_t get_free_bytes() override {
     if (!limits_.capacity_bytes) return inner_.get_free_bytes();
-    return *limits_.capacity_bytes - std::min(*limits_.capacity_bytes, inner_.get_used_bytes());
+    return *limits_.capacity_bytes -
+           std::min(*limits_.capacity_bytes, inner_.get_used_bytes() + limits_.unfreed_bytes.value_or(0));
   }
+  [[nodiscard]] std::uint64_t get_mount_generation() const override { return limits_.mount_generation; }
 
  private:
   void check_online() const {
@@ -176,6 +180,15 @@ void ArchiveCluster::shut_down_node(std::uint32_t node) {
 void ArchiveCluster::restart_node(std::uint32_t node) {
   stop_node(node);
   start_node(node);
+}
+
+BackupImporter::Counts ArchiveCluster::restore_backup(std::uint32_t node, FileSystem& backup) {
+  Host& host = *archives_[node];
+  EXPECT_EQ(host.node, nullptr);
+  BackupImporter importer({.id = host.id, .boot_time = now_, .file_system = host.file_system.get()}, host.config,
+                          std::array{Disk{"backup", &backup}});
+  for (MonotonicTime deadline = now_; deadline != kNever; deadline = importer.poll(now_)) run_for(deadline - now_);
+  return importer.get_counts();
 }
 
 void ArchiveCluster::restart_gateway(GatewayId gateway) {

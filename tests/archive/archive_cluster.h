@@ -6,7 +6,7 @@
 
 #include "archive/archive_client.h"
 #include "archive/archive_node.h"
-#include "archive/data_files.h"
+#include "archive/backup_importer.h"
 #include "core/byte_io.h"
 #include "testbed/simulator/simulated_file_system.h"
 #include "testbed/simulator/wired_fabric.h"
@@ -43,6 +43,9 @@ struct DiskLimits {
   std::string damaged_inode_name;
   // No file can be read, synced or removed.
   bool is_offline = false;
+  // If set, the space of removed files accumulates here, and is not free.
+  std::optional<std::uint64_t> unfreed_bytes;
+  std::uint64_t mount_generation = 0;
 };
 
 struct ReadResult {
@@ -73,6 +76,9 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   void restart_gateway(GatewayId gateway);
   [[nodiscard]] bool is_node_up(std::uint32_t node) const { return archives_[node]->node != nullptr; }
   SimulatedFileSystem& get_disk(std::uint32_t node) { return archives_[node]->disk; }
+  DiskLimits& get_disk_limits(std::uint32_t node) { return archives_[node]->limits; }
+  // Runs `ridgeline restore` on a stopped node.
+  BackupImporter::Counts restore_backup(std::uint32_t node, FileSystem& backup);
   // Clearing `is_running` pauses the node.
   WiredEndpoint::Status& get_status(std::uint32_t node) { return archives_[node]->endpoint->status; }
   WiredEndpoint& get_gateway_endpoint(GatewayId gateway = 0) { return *gateways_[gateway]->endpoint; }

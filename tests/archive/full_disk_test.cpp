@@ -177,6 +177,24 @@ TEST(ArchiveSmallDisk, KeepsRecordingAfterALargeSegmentHadNoRoomForItsCompaction
   EXPECT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == 800; }, 60s));
 }
 
+// As XFS and Btrfs do.
+TEST(ArchiveSmallDisk, StallsOnlyOnceIfRemovedFilesAreFreedLate) {
+  for (const Duration freeing_interval : {2s, 8s}) {
+    ArchiveCluster cluster({.archive_count = 1});
+    cluster.set_disk_capacity(0, 30'000'000);
+    int unwritable_s = 0;
+    int stall_count = 0;
+    for (std::uint32_t second = 0; second < 200; ++second) {
+      if (second * 1s % freeing_interval == 0s) cluster.get_disk_limits(0).unfreed_bytes = 0;
+      store_large_blocks(cluster, 5 * second, 5 * second + 5, 200ms);
+      unwritable_s = cluster.get_metric(0, "archive_writable") == 0 ? unwritable_s + 1 : 0;
+      if (unwritable_s == 20) ++stall_count;
+    }
+    EXPECT_EQ(stall_count, 1) << "with a freeing interval of " << freeing_interval / 1s << " s";
+    EXPECT_EQ(cluster.get_metric(0, "archive_retention_shortened"), 1);
+  }
+}
+
 TEST(ArchiveSmallDisk, KeepsRecordingBesideTheWriteAheadLogOfTheIndex) {
   constexpr std::uint64_t kCapacityBytes = 30'000'000;
   const TemporaryDirectory directory;

@@ -235,35 +235,42 @@ TEST(ArchiveHolds, UnreadableFileIsRestoredByAPeer) {
   expect_blocks_on_disk(cluster, 0, 0, 20);
 }
 
-TEST(ArchiveHolds, RestoreBesideNewerFilesKeepsTheHoldsAndReleasesOfBoth) {
+TEST(ArchiveHolds, RestoreKeepsTheHoldsAndReleasesOfBothTheBackupAndTheNode) {
   for (const bool is_new_disk : {false, true}) {
-    for (const bool overwrites : {false, true}) {
-      ArchiveCluster cluster({.archive_count = 1});
-      SimulatedFileSystem& disk = cluster.get_disk(0);
-      std::vector<Hold> expected{add_hold(cluster, make_hold(1, 0, 20))};
-      std::map<std::string, SharedBytes> backup;
-      for (const std::string& name : disk.list_files()) backup[name] = disk.open_file(name)->read(0, 1 << 20);
-      if (is_new_disk) {
-        wipe_node(cluster, 0);
-      } else {
-        ASSERT_EQ(release_hold(cluster, expected[0].id), HoldStatus::kOk);
-        expected.clear();
-      }
-      expected.push_back(add_hold(cluster, make_hold(1, 500, 520)));
-      cluster.stop_node(0);
-      for (const auto& [name, content] : backup) {
-        const bool exists = std::ranges::count(disk.list_files(), name) > 0;
-        if (exists && overwrites) disk.remove_file(name);
-        if (!exists || overwrites) disk.open_file(name)->append({&content, 1});
-      }
-      cluster.start_node(0);
-      cluster.run_for(1s);
-      cluster.restart_node(0);
-      ASSERT_TRUE(cluster.run_until_reconciled());
-      EXPECT_THAT(list_holds(cluster), FieldsAre(HoldStatus::kOk, testing::UnorderedElementsAreArray(expected)));
-      EXPECT_THAT(disk.list_files(), testing::Contains(testing::StartsWith("holds")).Times(2));
+    ArchiveCluster cluster({.archive_count = 1});
+    std::vector<Hold> expected{add_hold(cluster, make_hold(1, 0, 20))};
+    SimulatedFileSystem backup;
+    backup.restore_snapshot(cluster.get_disk(0).take_snapshot());
+    if (is_new_disk) {
+      wipe_node(cluster, 0);
+    } else {
+      ASSERT_EQ(release_hold(cluster, expected[0].id), HoldStatus::kOk);
+      expected.clear();
     }
+    expected.push_back(add_hold(cluster, make_hold(1, 500, 520)));
+    cluster.stop_node(0);
+    EXPECT_EQ(cluster.restore_backup(0, backup).hold_changes, is_new_disk ? 1 : 0);
+    cluster.get_disk(0).lose_power();
+    cluster.start_node(0);
+    ASSERT_TRUE(cluster.run_until_reconciled());
+    EXPECT_THAT(list_holds(cluster), FieldsAre(HoldStatus::kOk, testing::UnorderedElementsAreArray(expected)));
   }
+}
+
+// 0.8.0 leaves such a copy after a backup has been copied into the directory.
+TEST(ArchiveHolds, CopyOfTheFileIsMergedAndRemoved) {
+  ArchiveCluster cluster({.archive_count = 1});
+  std::vector<Hold> expected{add_hold(cluster, make_hold(1, 0, 20))};
+  const SharedBytes copy = cluster.get_disk(0).open_file("holds")->read(0, 1 << 20);
+  wipe_node(cluster, 0);
+  expected.push_back(add_hold(cluster, make_hold(1, 500, 520)));
+  cluster.get_disk(0).open_file("holds-0123456789abcdef")->append({&copy, 1});
+  for (int boot_count = 0; boot_count < 2; ++boot_count) {
+    cluster.restart_node(0);
+    ASSERT_TRUE(cluster.run_until_reconciled());
+    EXPECT_THAT(list_holds(cluster), FieldsAre(HoldStatus::kOk, testing::UnorderedElementsAreArray(expected)));
+  }
+  EXPECT_THAT(cluster.get_disk(0).list_files(), ElementsAre("holds"));
 }
 
 TEST(ArchiveHolds, TransientReadErrorOnASoleNodeLosesNoHold) {

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "core/error.h"
 #include "core/random.h"
 #include "core/units.h"
 #include "support/temporary_directory.h"
@@ -31,6 +32,23 @@ TEST(PosixFileSystem, AppendsMorePiecesThanOneSystemCallTakes) {
   const SharedBytes content = file->read(0, expected.size() + 10);
   EXPECT_TRUE(std::ranges::equal(content.view(), expected));
   EXPECT_TRUE(file->read(expected.size(), 10).empty());
+}
+
+TEST(PosixFileSystem, FailsWhileItsDirectoryIsAbsentAndLocksTheOneThatReplacesIt) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "data";
+  const auto file_system = make_posix_file_system(path);
+  std::filesystem::rename(path, directory.get_path() / "unmounted");
+  EXPECT_THROW(file_system->sync_directory(), std::system_error);
+  EXPECT_FALSE(std::filesystem::exists(path));
+  EXPECT_EQ(file_system->get_mount_generation(), 1);
+  EXPECT_NO_THROW(make_posix_file_system(directory.get_path() / "unmounted"));
+
+  std::filesystem::create_directory(path);
+  file_system->open_file("a");
+  file_system->sync_directory();
+  EXPECT_TRUE(std::filesystem::exists(path / "a"));
+  EXPECT_THROW(make_posix_file_system(path), ConfigError);
 }
 
 TEST(PosixFileSystem, PunchesAHoleUnlessTheFileHasAnotherHardLink) {

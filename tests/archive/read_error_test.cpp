@@ -193,5 +193,17 @@ TEST(ArchiveScrub, FindsDamageWithinItsPeriodDespiteRecordingAndRestarts) {
   }
 }
 
+TEST(ArchiveRemount, NodeContinuesOnTheNewMountAndCopiesBackWhatThatLacks) {
+  ArchiveCluster cluster;
+  cluster.store_blocks(0, 0, 20);
+  const SimulatedFileSystem::Snapshot snapshot = cluster.get_disk(0).take_snapshot();
+  cluster.store_blocks(0, 20, 40);
+  cluster.get_disk(0).restore_snapshot(snapshot);
+  ++cluster.get_disk_limits(0).mount_generation;
+  cluster.store_blocks(0, 40, 60);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.list_sequences_on_disk(0, 0), make_sequences(0, 60));
+}
+
 }  // namespace
 }  // namespace ridgeline::archive

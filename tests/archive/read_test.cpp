@@ -199,10 +199,24 @@ TEST(ArchiveTimes, TimelineDeclaresShortHolesBetweenConsecutiveBlocksAtAnyScale)
   }
 }
 
-TEST(ArchiveTimes, TimelineWithTooManyHolesKeepsTheLongOnes) {
+TEST(ArchiveTimes, TimelineWithTooManyHolesShowsNoneAsFootage) {
+  // A hole of 200 ms follows each block, except in the 100 from block 2000. One of an hour precedes block 4000.
+  const auto get_offset = [](std::uint32_t sequence) -> Duration {
+    return (sequence - std::clamp(sequence, 2000U, 2099U) + 2000) * 200ms + sequence / 4000 * 1h;
+  };
+  const auto get_start = [&](std::uint32_t sequence) { return get_capture_utc(sequence) + get_offset(sequence); };
+  const auto make_range = [&](std::uint32_t first, std::uint32_t last, FootageState state) {
+    return TimelineRange{get_start(first), get_start(last) + kBlockDuration, state};
+  };
   ArchiveCluster cluster;
-  store_shifted_blocks(cluster, 5000, [](std::uint32_t sequence) { return sequence * 200ms + sequence / 4000 * 1h; });
-  EXPECT_EQ(cluster.query_timeline(0, kStartUtc, kStartUtc + 2h).size(), 4);
+  store_shifted_blocks(cluster, 5000, get_offset);
+  using enum FootageState;
+  std::vector<TimelineRange> ranges = cluster.query_timeline(0, kStartUtc, kStartUtc + 30 * 24h);
+  std::erase_if(ranges, [](const TimelineRange& range) { return range.state == kNoFootage; });
+  EXPECT_THAT(ranges, testing::ElementsAre(make_range(0, 1999, kPartial), make_range(2000, 2099, kFootage),
+                                           make_range(2100, 3999, kPartial), make_range(4000, 4998, kPartial),
+                                           make_range(4999, 4999, kFootage)));
+  EXPECT_EQ(cluster.query_timeline(0, kStartUtc, get_start(2000)).size(), 4000);
 }
 
 TEST(ArchiveTimes, TimelineKeepsFootageThatSpansTheEndOfAReply) {

@@ -1,16 +1,13 @@
 // release_0.1.0/ holds files that commit c219824 wrote. release_0.4.0/ and release_0.5.0/ are data directories that the
 // programs of 612a236 and 9fc46da left, the latter after a checkpoint of its index. The archive node of dfa9cce
-// compacted and indexed release_0.7.0/. Never regenerate them.
+// compacted and indexed release_0.7.0/. The programs of 5d6cdc4 left release_0.8.0/. Never regenerate them.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <sqlite3.h>
-
-#include <fstream>
 
 #include "archive/archive_cluster.h"
-#include "archive/sqlite_database.h"
 #include "camera/spool.h"
 #include "media/frame_record.h"
+#include "runtime/posix_file_system.h"
 #include "runtime/text_file.h"
 #include "support/temporary_directory.h"
 
@@ -83,7 +80,6 @@ TEST(ReleasedFormat, ArchiveOfTheReleasedProgramsOpensWholeAndRebuildsAPeer) {
   copy_files(fixture / "archive", cluster.get_disk(0));
   cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
   cluster.start_node(0);
-  EXPECT_EQ(cluster.get_metric(0, "archive_unindexed_files"), 0) << "the index should be upgraded in place";
   cluster.start_node(1);
   ASSERT_TRUE(cluster.run_until_reconciled());
 
@@ -110,7 +106,7 @@ class ReleasedArchiveWithHolds : public testing::Test {
 
 TEST_F(ReleasedArchiveWithHolds, OpensWholeAndKeepsTheHeldFootage) {
   cluster.start_node(0);
-  EXPECT_EQ(cluster.get_metric(0, "archive_unindexed_files"), 0) << "the index should be upgraded in place";
+  ASSERT_TRUE(cluster.run_until_reconciled());
   EXPECT_EQ(describe_blocks(cluster), read_text_file(fixture / "blocks.txt"));
 
   cluster.get_config(0).retention = 1s;
@@ -121,36 +117,43 @@ TEST_F(ReleasedArchiveWithHolds, OpensWholeAndKeepsTheHeldFootage) {
   EXPECT_THAT(cluster.list_sequences_on_disk(0, 1), testing::IsSupersetOf(make_sequences(0, 5)));
 }
 
-// SQLite writes the pages that overflow its cache before the header.
-TEST_F(ReleasedArchiveWithHolds, IndexLargerThanThePageCacheIsUpgradedIntact) {
-  sqlite3* connection = nullptr;
-  ASSERT_EQ(sqlite3_open(index_path.c_str(), &connection), SQLITE_OK);
-  EXPECT_EQ(sqlite3_exec(connection,
-                         "PRAGMA synchronous = OFF; PRAGMA journal_mode = OFF; "
-                         "CREATE TABLE padding AS SELECT zeroblob(80000000) AS content",
-                         nullptr, nullptr, nullptr),
-            SQLITE_OK);
-  sqlite3_close(connection);
-  cluster.start_node(0);
-  EXPECT_EQ(describe_blocks(cluster), read_text_file(fixture / "blocks.txt"));
-  EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 0);
+// A sole node that was killed, with one hold on camera 1 and one released hold.
+TEST(ReleasedFormat, ArchiveOf080OpensWholeWithItsIndexAndKeepsTheHeldFootage) {
+  const std::filesystem::path fixture = kFixtureDirectory.parent_path() / "release_0.8.0";
+  const TemporaryDirectory directory;
+  std::filesystem::copy(fixture / "archive", directory.get_path());
+  ArchiveCluster cluster({.archive_count = 1});
   cluster.stop_node(0);
-  EXPECT_NO_THROW(SqliteDatabase(index_path, /*is_discarded=*/false).execute_script("SELECT content FROM padding"));
+  copy_files(fixture / "archive", cluster.get_disk(0));
+  cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
+  cluster.start_node(0);
+  EXPECT_EQ(cluster.get_metric(0, "archive_unindexed_files"), 0);
+  EXPECT_EQ(describe_blocks(cluster), read_text_file(fixture / "blocks.txt"));
+
+  const std::vector<std::uint32_t> held_sequences = cluster.list_sequences_on_disk(0, 1);
+  cluster.get_config(0).retention = 1s;
+  cluster.restart_node(0);
+  cluster.run_for(3s);
+  EXPECT_THAT(cluster.list_sequences_on_disk(0, 0), testing::IsEmpty());
+  EXPECT_EQ(cluster.list_sequences_on_disk(0, 1), held_sequences);
 }
 
-TEST_F(ReleasedArchiveWithHolds, DamagedIndexIsRebuiltInsteadOfUpgraded) {
-  std::string index = read_text_file(index_path);
-  // In a row of the fifth page, which holds extents_by_time.
-  index.at(5 * 4096 - 12) ^= 1;
-  std::ofstream(index_path, std::ios::binary) << index;
-  cluster.start_node(0);
-  cluster.run_for(2s);
-  EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 1);
-  EXPECT_EQ(describe_blocks(cluster), read_text_file(fixture / "blocks.txt"));
+TEST(ReleasedFormat, DirectoryOfEachReleaseIsRestoredWhole) {
+  for (const char* release : {"release_0.4.0", "release_0.5.0", "release_0.8.0"}) {
+    const std::filesystem::path fixture = kFixtureDirectory.parent_path() / release;
+    ArchiveCluster cluster({.archive_count = 1});
+    cluster.stop_node(0);
+    const auto counts =
+        cluster.restore_backup(0, *make_posix_file_system(fixture / "archive", DirectoryAccess::kReadOnly));
+    EXPECT_EQ(counts.damaged_blocks + counts.damaged_bytes, 0) << release;
+    EXPECT_EQ(counts.hold_changes, std::filesystem::exists(fixture / "archive/holds") ? 2 : 0) << release;
+    cluster.start_node(0);
+    EXPECT_EQ(describe_blocks(cluster), read_text_file(fixture / "blocks.txt")) << release;
+  }
 }
 
 // Two chunk files with 20 blocks of each of two cameras. Blocks 15 to 24 of camera 0 have estimated dates.
-TEST(ReleasedFormat, EstimatedDatesOfAnUpgradedIndexAreUncheckedUntilTheirFileHasBeenRead) {
+TEST(ReleasedFormat, EstimatedDatesThatAnOldIndexLacksAreFound) {
   const std::filesystem::path fixture = RIDGELINE_SOURCE_DIRECTORY "/tests/archive/release_0.7.0/archive";
   const TemporaryDirectory directory;
   std::filesystem::copy(fixture, directory.get_path());
@@ -158,18 +161,9 @@ TEST(ReleasedFormat, EstimatedDatesOfAnUpgradedIndexAreUncheckedUntilTheirFileHa
   cluster.stop_node(0);
   copy_files(fixture, cluster.get_disk(0));
   cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
-  cluster.set_unreadable_file(0, "0000000002010475.v1.chunks");
   cluster.start_node(0);
-  EXPECT_EQ(cluster.get_metric(0, "archive_unindexed_files"), 0) << "the index should be upgraded in place";
-  cluster.run_for(2s);
-  ArchiveTimeline timeline = cluster.query_dated_timeline(0, kStartUtc, get_capture_utc(40));
-  EXPECT_THAT(timeline.estimated_dates, ElementsAre(TimeRange{get_capture_utc(20), get_capture_utc(25)}));
-  EXPECT_THAT(timeline.unchecked_dates, ElementsAre(TimeRange{kStartUtc, get_capture_utc(20)}));
-
-  cluster.set_unreadable_file(0, "");
-  cluster.restart_node(0);
-  cluster.run_for(2s);
-  timeline = cluster.query_dated_timeline(0, kStartUtc, get_capture_utc(40));
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  const ArchiveTimeline timeline = cluster.query_dated_timeline(0, kStartUtc, get_capture_utc(40));
   EXPECT_THAT(timeline.ranges, ElementsAre(TimelineRange{kStartUtc, get_capture_utc(40), FootageState::kFootage}));
   EXPECT_THAT(timeline.estimated_dates, ElementsAre(TimeRange{get_capture_utc(15), get_capture_utc(25)}));
   EXPECT_THAT(timeline.unchecked_dates, testing::IsEmpty());

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive_cluster.h"
-#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace ridgeline::archive {
@@ -169,109 +168,27 @@ TEST(ArchiveRetention, RaisedRetentionPeriodIsFilledFromPeersButAnUnchangedOneIs
   EXPECT_EQ(cluster.list_sequences_on_disk(0, 0), make_sequences(0, 100));
 }
 
-// The parameter is whether the backup has clock markers, which 0.6.0 did not write.
-class ArchiveRestoredBackup : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(, ArchiveRestoredBackup, testing::Bool());
-
-TEST_P(ArchiveRestoredBackup, DoesNotAgeTheFootageOfTheReplacementDisk) {
+TEST(ArchiveRetention, ClockJumpInADirectoryOfAnEarlierVersionAgesNoFootage) {
   const TemporaryDirectory directory;
-  ArchiveCluster cluster({.archive_count = 1, .retention = 160s, .segment_bytes = 20'000});
+  ArchiveCluster cluster({.archive_count = 1,
+                          .index_path = directory.get_path() / "index.sqlite",
+                          .retention = 160s,
+                          .segment_bytes = 20'000});
   SimulatedFileSystem& disk = cluster.get_disk(0);
-  disk.open_file(format_file_name(40 * 24h / 1us, FileKind::kPartial));
-  cluster.restart_node(0);
   cluster.store_blocks(0, 0, 100);
   cluster.run_for(100ms);
-  std::map<std::string, SharedBytes> backup;
-  for (const std::string& name : disk.list_files()) {
-    if (GetParam() || !name.starts_with("clock-")) backup[name] = disk.open_file(name)->read(0, 1 << 20);
-  }
-  cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
-  cluster.wipe_node(0);
-  cluster.store_blocks(0, 100, 200);
-  cluster.run_for(100ms);
   cluster.stop_node(0);
-  for (const auto& [name, content] : backup) disk.open_file(name)->append({&content, 1});
+  disk.open_file("clock-0000000000000001");
+  disk.open_file(format_file_name(40 * 24h / 1us, FileKind::kChunks));
 
-  // The second boot comes before the jump is recorded, and the third after it.
   for (const Duration duration : {5s, 70s, 40s}) {
     cluster.restart_node(0);
     cluster.run_for(duration);
     cluster.store_blocks(1, duration / 1s * 100, duration / 1s * 100 + 50);
-    ASSERT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 200));
+    ASSERT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 100));
   }
   cluster.run_for(120s);
   EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
-}
-
-// A sole node that has stored blocks 0 to 99 in one segment, and a backup from after block 49.
-class ArchiveGrownSegment : public testing::Test {
- protected:
-  ArchiveGrownSegment() {
-    cluster.store_blocks(0, 0, 50);
-    cluster.run_for(100ms);
-    for (const std::string& name : disk.list_files()) backup[name] = disk.open_file(name)->read(0, 1 << 20);
-    cluster.store_blocks(0, 50, 100);
-    cluster.run_for(100ms);
-  }
-
-  void restore_and_start() {
-    for (const auto& [name, content] : backup) {
-      if (std::ranges::count(disk.list_files(), name) > 0) disk.remove_file(name);
-      disk.open_file(name)->append({&content, 1});
-    }
-    cluster.start_node(0);
-  }
-
-  ArchiveCluster cluster{{.archive_count = 1}};
-  SimulatedFileSystem& disk = cluster.get_disk(0);
-  std::map<std::string, SharedBytes> backup;
-};
-
-// The first restore is repeated before compaction.
-TEST_F(ArchiveGrownSegment, SurvivesRestoresAfterAShutdown) {
-  for (const Duration duration : {0s, 5s, 5s}) {
-    cluster.shut_down_node(0);
-    restore_and_start();
-    cluster.run_for(duration);
-  }
-  EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 100));
-}
-
-TEST_F(ArchiveGrownSegment, SurvivesARestoreAfterACrashAndAShutdown) {
-  cluster.restart_node(0);
-  ASSERT_THAT(disk.list_files(), testing::Not(testing::Contains(testing::EndsWith(".chunks"))));
-  cluster.shut_down_node(0);
-  restore_and_start();
-  cluster.run_for(5s);
-  EXPECT_EQ(cluster.read_blocks({}).sequences, make_sequences(0, 100));
-}
-
-TEST_F(ArchiveGrownSegment, IsOverwrittenByARestoreDirectlyAfterACrash) {
-  cluster.stop_node(0);
-  restore_and_start();
-  cluster.run_for(5s);
-  const std::vector<std::uint32_t> sequences = cluster.read_blocks({}).sequences;
-  ASSERT_THAT(sequences, IsSupersetOf(make_sequences(0, 50)));
-  EXPECT_KNOWN_BUG(319, sequences == make_sequences(0, 100));
-}
-
-// The quota holds about 1400 blocks. The backup is from the same disk, or from the one that it has replaced.
-TEST_P(ArchiveRestoredBackup, DoesNotDisplaceNewerFootageFromAQuota) {
-  ArchiveCluster cluster({.archive_count = 1, .quota_bytes = 1'600'000, .segment_bytes = 40'000});
-  SimulatedFileSystem& disk = cluster.get_disk(0);
-  cluster.store_blocks(0, 0, 2000, 200ms);
-  std::map<std::string, SharedBytes> backup;
-  for (const std::string& name : disk.list_files()) backup[name] = disk.open_file(name)->read(0, 1 << 20);
-  if (GetParam()) cluster.wipe_node(0);
-  cluster.store_blocks(0, 2000, 3200, 200ms);
-  cluster.stop_node(0);
-  for (const std::string& name : disk.list_files()) backup.erase(name);
-  for (const auto& [name, content] : backup) disk.open_file(name)->append({&content, 1});
-  cluster.start_node(0);
-  cluster.run_for(5s);
-  const std::vector<std::uint32_t> sequences = cluster.read_blocks({}).sequences;
-  EXPECT_THAT(sequences, SizeIs(testing::Gt(1200)));
-  expect_newest_blocks(sequences, 3200);
 }
 
 TEST(ArchiveRetention, IgnoresCaptureTimesAndWallClocks) {

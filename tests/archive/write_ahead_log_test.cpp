@@ -1,4 +1,4 @@
-// Bit rot in the index's write-ahead log, whose pages have no checksum of their own, and a log from a backup.
+// Bit rot in the index's write-ahead log, whose pages have no checksum of their own.
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -6,7 +6,6 @@
 
 #include "archive/archive_cluster.h"
 #include "archive/sqlite_database.h"
-#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 
 namespace ridgeline::archive {
@@ -75,56 +74,6 @@ TEST_F(ArchiveWriteAheadLog, FlippedBitIsNotCheckpointedIntoTheIndex) {
   damage_frame(path + "-wal", fs::file_size(path + "-wal") / kFrameBytes - 1);
   database.reset();
   expect_right_sum_or_detection(path);
-}
-
-// Repeatedly ends a node with `end_node`, and restores an older log. Returns whether all footage stays readable.
-bool is_footage_readable_after_restores(void (ArchiveCluster::*end_node)(std::uint32_t)) {
-  const TemporaryDirectory directory;
-  const std::string index_path = directory.get_path() / "index.sqlite";
-  ArchiveCluster cluster({.archive_count = 1, .segment_bytes = 20'000});
-  cluster.get_config(0).index_path = index_path;
-  cluster.restart_node(0);
-  constexpr std::uint32_t kCameraCount = 16;
-  for (std::uint32_t end = 20; end <= 200; end += 20) {
-    for (CameraId camera = 0; camera < kCameraCount; ++camera) {
-      cluster.store_blocks(camera, end - 20, end);
-      if (camera == kCameraCount / 2)
-        fs::copy_file(index_path + "-wal", directory.get_path() / "backup", fs::copy_options::overwrite_existing);
-    }
-    cluster.run_for(1s);
-    (cluster.*end_node)(0);
-    fs::copy_file(directory.get_path() / "backup", index_path + "-wal", fs::copy_options::overwrite_existing);
-    cluster.start_node(0);
-    EXPECT_TRUE(cluster.run_until_reconciled());
-    for (CameraId camera = 0; camera < kCameraCount; ++camera) {
-      if (cluster.read_blocks({.camera = camera}).sequences != make_sequences(0, end)) return false;
-    }
-  }
-  return true;
-}
-
-TEST(ArchiveRestoredLog, HidesNoFootageOfANodeThatWasShutDown) {
-  EXPECT_TRUE(is_footage_readable_after_restores(&ArchiveCluster::shut_down_node));
-}
-
-TEST(ArchiveRestoredLog, HidesFootageOfANodeThatHasCrashed) {
-  EXPECT_KNOWN_BUG(352, is_footage_readable_after_restores(&ArchiveCluster::stop_node));
-}
-
-TEST_F(ArchiveWriteAheadLog, IsRecoveredAfterACrashThatFollowsAShutdown) {
-  database.reset();
-  SqliteDatabase::mark_closed(path);
-  database.emplace(path, false);
-  database->run_transaction([&] { database->execute("DELETE FROM counters WHERE id = 0", {}); });
-  // Its log exists, so this has no effect.
-  SqliteDatabase::mark_closed(path);
-  const TemporaryDirectory copy_directory;
-  fs::copy(directory.get_path(), copy_directory.get_path());
-  SqliteDatabase(copy_directory.get_path() / "index.sqlite", false)
-      .execute("SELECT count(*) FROM counters", {}, [](SqliteDatabase::Row row) {
-        EXPECT_EQ(row[0], kRowCount - 1);
-        return false;
-      });
 }
 
 }  // namespace

@@ -290,6 +290,22 @@ TEST_F(ArchiveReadTest, ExportWithoutASurveyMarksAnEstimatedCaptureTime) {
   EXPECT_EQ(send_get(make_range_target("export.zip", 20s, 21s)).count("Ridgeline-Dates-Estimated"), 0);
 }
 
+TEST_F(ArchiveReadTest, TimelineListsFootageWithTooManyHolesAsPartial) {
+  std::vector<Block> blocks(4200, {make_blocks(1)[0].header, SharedBytes(Bytes(8))});
+  for (std::uint32_t index = 0; index < blocks.size(); ++index) {
+    blocks[index].header.id.sequence = index;
+    blocks[index].header.capture_utc += index * 500ms;
+  }
+  archive_blocks(blocks);
+  const Json timeline = parse_body(send_get(make_range_target("timeline", 0s, 1h)));
+  EXPECT_EQ(timeline.at("complete"), true);
+  ASSERT_EQ(timeline.at("spans").size(), 1);
+  EXPECT_EQ(timeline["spans"][0]["begin"], format_utc(blocks.back().header.capture_utc));
+  ASSERT_EQ(timeline.at("partial").size(), 1);
+  EXPECT_EQ(timeline["partial"][0]["begin"], format_utc(blocks.front().header.capture_utc));
+  EXPECT_EQ(timeline.at("unavailable"), timeline["partial"]);
+}
+
 TEST_F(ArchiveReadTest, TimelineMarksEstimatedDates) {
   std::vector<Block> blocks = make_blocks(20);
   for (Block& block : std::span(blocks).first(3)) mark_date_as_estimated(block.header);

@@ -55,22 +55,6 @@ TEST_F(UpTest, CameraWritesItsLastBlockOnSigterm) {
                                   [&](const fs::directory_entry& entry) { return entry.path().filename() == name; }));
 }
 
-TEST_F(UpTest, ArchiveNodeRenamesItsSegmentsOnSigterm) {
-  Command run(*this, "run", {"--duration-s", "0", "--keep-data", "--set", "drain_s=0"});
-  ASSERT_TRUE(run.wait_for_events("archive-0", "durable", 1)) << run.read_log();
-  std::vector<fs::path> segment_paths;
-  for (const fs::directory_entry& entry : fs::directory_iterator(run.get_output() / "nodes/archive-0/data")) {
-    if (entry.path().extension() == ".segment") segment_paths.push_back(entry.path());
-  }
-  ASSERT_FALSE(segment_paths.empty());
-  const pid_t archive = run.find_nodes("archive-0").at(0);
-  ::kill(archive, SIGTERM);
-  ASSERT_TRUE(wait_until([&] { return std::ranges::count(run.find_nodes("archive-0"), archive) == 0; }));
-  run.get_process().send_signal(SIGINT);
-  run.get_process().wait_for_exit();
-  for (const fs::path& path : segment_paths) EXPECT_FALSE(fs::exists(path)) << path;
-}
-
 TEST_F(UpTest, WeatherRaisesTheRealizedLoss) {
   write_scenario(
       R"(event = [{ at_s = 0, action = "weather", center_km = [0, 0], radius_km = 100, extra_loss = 0.5 }])");

@@ -258,9 +258,11 @@ Task<> handle_timeline(Exchange& exchange) {
   ArchiveReader reader(host, exchange.camera, /*allows_incomplete=*/true);
   const ArchiveReader::Timeline timeline = co_await reader.read_timeline(range.begin, range.end);
   const auto& [reply, dates] = timeline;
-  const Json body{{"complete", reply.outcome == ArchiveOutcome::kComplete},
+  const bool is_complete = reply.outcome == ArchiveOutcome::kComplete;
+  const Json body{{"complete", is_complete},
                   {"spans", describe_spans(reply.spans)},
                   {"unavailable", describe_spans(reply.unavailable_spans)},
+                  {"partial", is_complete ? describe_spans(reply.unavailable_spans) : Json::array()},
                   {"estimated_dates", describe_spans(dates.estimated_spans)},
                   {"unchecked_dates", describe_spans(dates.unchecked_spans)}};
   co_await exchange.connection.send_json(body);
