@@ -1,147 +1,159 @@
 #include "planning/capacity.h"
 
-#include <boost/graph/boykov_kolmogorov_max_flow.hpp>
-#include <boost/graph/compressed_sparse_row_graph.hpp>
-#include <boost/range/iterator_range_core.hpp>
-#include <numeric>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <future>
+#include <unordered_map>
+
+#include "capacity/link_airtime.h"
+#include "capacity/radio_model.h"
+#include "planning/link_rates.h"
+#include "runtime/program.h"
 
 namespace ridgeline {
 namespace {
 
-// Capacities are integers, in bit/s, so that a saturated arc has a residual of exactly 0.
-constexpr double kBitsPerMegabit = 1e6;
+// Below the highest viewable loads of docs/results.md.
+constexpr double kMaxLoadOfIdealRadios = 0.6;
+constexpr double kMaxLoadOfOtherRadios = 0.15;
 
-struct Arc {
-  std::uint32_t from = 0;
-  std::uint32_t to = 0;
-  std::int64_t capacity = 0;
-};
+// Indices into Plan::sites.
+using SiteSet = std::vector<std::uint32_t>;
 
-// Site i is an input vertex and an output vertex, joined by an arc that stands for its transmitter.
-constexpr std::uint32_t kSource = 0;
-constexpr std::uint32_t kSink = 1;
-constexpr std::uint32_t get_input_vertex(std::uint32_t site) { return 2 * site + 2; }
-constexpr std::uint32_t get_output_vertex(std::uint32_t site) { return 2 * site + 3; }
-constexpr std::uint32_t get_site_index(std::uint32_t vertex) { return vertex / 2 - 1; }
-
-std::int64_t compute_link_capacity(const PlanSettings& settings, const PlannedSite& sender, const Site& receiver) {
+double compute_mean_loss(const PlanSettings& settings, const Site& sender, const Site& receiver) {
   const double length = std::min(compute_distance_m(sender.position, receiver.position) / settings.range_m, 1.0);
-  const double loss = std::lerp(settings.min_loss, settings.max_loss, length * length);
-  return std::llround(sender.rate_mbit_s.value_or(kAssumedRateMbitS) * kBitsPerMegabit * (1 - loss));
+  return std::lerp(settings.min_loss, settings.max_loss, length * length);
 }
 
-std::vector<Arc> make_radio_arcs(const Plan& plan, const Routes& routes) {
-  std::vector<Arc> arcs;
-  for (const std::uint32_t index : routes.order) {
+// Its nodes are `sites`, in that order.
+FlowProblem make_flow_problem(const Plan& plan, const SiteSet& sites) {
+  const PlanSettings& settings = plan.settings;
+  FlowProblem problem;
+  std::unordered_map<std::uint32_t, std::uint32_t> nodes_by_site;
+  std::vector<std::uint32_t> first_radios;
+  for (const std::uint32_t index : sites) {
     const PlannedSite& site = plan.sites[index];
-    if (site.id.role == Role::kGateway) continue;
-    std::int64_t best_capacity = 0;
-    // One transmitter cannot fill its links to two gateways at once.
-    std::int64_t gateway_capacity = 0;
-    for (const std::uint32_t next_hop : site.neighbors) {
-      const PlannedSite& receiver = plan.sites[next_hop];
-      if (!routes.hop_counts[next_hop] || receiver.id.role == Role::kCamera) continue;
-      const std::int64_t capacity = compute_link_capacity(plan.settings, site, receiver);
-      best_capacity = std::max(best_capacity, capacity);
-      if (receiver.id.role == Role::kGateway) {
-        gateway_capacity = std::max(gateway_capacity, capacity);
-      } else {
-        arcs.push_back({get_output_vertex(index), get_input_vertex(next_hop), capacity});
-      }
-    }
-    if (gateway_capacity > 0) arcs.push_back({get_output_vertex(index), kSink, gateway_capacity});
-    arcs.push_back({get_input_vertex(index), get_output_vertex(index), best_capacity});
+    nodes_by_site[index] = problem.nodes.size();
+    problem.nodes.push_back({site.bitrate_mbit_s, site.id.role == Role::kGateway});
+    first_radios.push_back(std::exchange(problem.resource_count, problem.resource_count + site.radio_count));
   }
-  return arcs;
+  const auto get_radio = [&](std::uint32_t node, std::uint32_t neighbor) {
+    const PlannedSite& site = plan.sites[sites[node]];
+    return first_radios[node] + select_sector(site.position, plan.sites[sites[neighbor]].position, site.radio_count);
+  };
+  const RadioProperties radio{.access_overhead = settings.access_overhead,
+                              .has_mac_scheduler = settings.is_half_duplex};
+  for (std::uint32_t sender = 0; sender < sites.size(); ++sender) {
+    if (problem.nodes[sender].is_sink) continue;
+    const PlannedSite& site = plan.sites[sites[sender]];
+    for (const std::uint32_t neighbor : site.neighbors) {
+      const auto entry = nodes_by_site.find(neighbor);
+      if (entry == nodes_by_site.end() || plan.sites[neighbor].id.role == Role::kCamera) continue;
+      const std::uint32_t receiver = entry->second;
+      problem.links.push_back(make_flow_link(
+          radio, {.sender = sender,
+                  .receiver = receiver,
+                  .sender_radio = get_radio(sender, receiver),
+                  .receiver_radio = settings.is_half_duplex ? std::optional(get_radio(receiver, sender)) : std::nullopt,
+                  .rate_mbit_s = get_link_rate_mbit_s(plan, sites[sender], neighbor),
+                  .mean_loss = compute_mean_loss(settings, site, plan.sites[neighbor])}));
+    }
+  }
+  return problem;
 }
 
-class FlowNetwork {
- public:
-  FlowNetwork(std::size_t vertex_count, const std::vector<Arc>& arcs) {
-    // Edge 2i is arc i and edge 2i + 1 is its reverse. The graph reorders them, and keeps that number as a property.
-    std::vector<std::pair<std::uint32_t, std::uint32_t>> ends;
-    for (const Arc& arc : arcs) ends.insert(ends.end(), {{arc.from, arc.to}, {arc.to, arc.from}});
-    std::vector<std::uint32_t> numbers(ends.size());
-    std::iota(numbers.begin(), numbers.end(), 0);
-    graph_ = Graph(boost::edges_are_unsorted_multi_pass, ends.begin(), ends.end(), numbers.begin(), vertex_count);
-    edges_.resize(ends.size());
-    for (const Edge edge : boost::make_iterator_range(boost::edges(graph_))) edges_[graph_[edge]] = edge;
-    reverse_edges_.resize(ends.size());
-    for (std::size_t number = 0; number < ends.size(); ++number)
-      reverse_edges_[edges_[number].idx] = edges_[number ^ 1];
+Bottleneck solve_district(const Plan& plan, const SiteSet& sites) {
+  const ConcurrentFlow flow = solve_concurrent_flow(make_flow_problem(plan, sites));
+  Bottleneck bottleneck;
+  for (const std::uint32_t node : flow.limited_sources) {
+    bottleneck.cameras.push_back(sites[node]);
+    bottleneck.video_mbit_s += plan.sites[sites[node]].bitrate_mbit_s;
   }
+  for (const std::uint32_t node : flow.limiting_senders) bottleneck.senders.push_back(sites[node]);
+  bottleneck.capacity_mbit_s = bottleneck.video_mbit_s * flow.demand_multiple;
+  return bottleneck;
+}
 
-  // Returns, per vertex, whether it is on the source's side of a minimum cut. Only the capacities of `arcs` may differ
-  // from those at construction.
-  [[nodiscard]] std::vector<bool> find_minimum_cut(const std::vector<Arc>& arcs) const {
-    std::vector<std::int64_t> capacities(edges_.size());
-    for (std::size_t index = 0; index < arcs.size(); ++index) capacities[edges_[2 * index].idx] = arcs[index].capacity;
-    std::vector<std::int64_t> residuals(edges_.size());
-    std::vector<boost::default_color_type> colors(boost::num_vertices(graph_));
-    const auto by_edge = [&](auto& values) {
-      return boost::make_iterator_property_map(values.begin(), boost::get(boost::edge_index, graph_));
-    };
-    boost::boykov_kolmogorov_max_flow(graph_, by_edge(capacities), by_edge(residuals), by_edge(reverse_edges_),
-                                      colors.data(), boost::get(boost::vertex_index, graph_), kSource, kSink);
-    std::vector<bool> is_source_side(colors.size());
-    for (std::size_t vertex = 0; vertex < colors.size(); ++vertex) {
-      is_source_side[vertex] = colors[vertex] == boost::black_color;
-    }
-    return is_source_side;
-  }
-
- private:
-  using Graph = boost::compressed_sparse_row_graph<boost::directedS, boost::no_property, std::uint32_t,
-                                                   boost::no_property, std::uint32_t, std::uint32_t>;
-  using Edge = Graph::edge_descriptor;
-
-  Graph graph_;
-  std::vector<Edge> edges_;
-  std::vector<Edge> reverse_edges_;
+struct GatewayArea {
+  std::uint32_t gateway = 0;
+  Position position;
+  // Of the sites that are nearest to it.
+  std::size_t link_count = 0;
+  std::uint32_t district = 0;
 };
 
-Bottleneck measure_cut(const Plan& plan, const std::vector<Arc>& arcs, const std::vector<bool>& is_source_side) {
-  Bottleneck cut;
-  for (const Arc& arc : arcs) {
-    if (arc.from == kSource && is_source_side[arc.to]) {
-      cut.cameras.push_back(get_site_index(arc.to));
-      cut.video_mbit_s += plan.sites[cut.cameras.back()].bitrate_mbit_s;
-    } else if (arc.from != kSource && is_source_side[arc.from] && !is_source_side[arc.to]) {
-      cut.capacity_mbit_s += static_cast<double>(arc.capacity) / kBitsPerMegabit;
-      if (cut.senders.empty() || cut.senders.back() != get_site_index(arc.from)) {
-        cut.senders.push_back(get_site_index(arc.from));
-      }
-    }
+// Halves `areas` along their longer axis until each part is small enough. Returns the next free district number.
+std::uint32_t assign_districts(std::span<GatewayArea> areas, std::size_t max_link_count, std::uint32_t district) {
+  std::size_t link_count = 0;
+  for (GatewayArea& area : areas) {
+    link_count += area.link_count;
+    area.district = district;
   }
-  return cut;
+  if (link_count <= max_link_count || areas.size() <= 1) return district + 1;
+  const auto sort_along = [&](double Position::*axis) {
+    std::ranges::stable_sort(areas, {}, [&](const GatewayArea& area) { return area.position.*axis; });
+    return areas.back().position.*axis - areas.front().position.*axis;
+  };
+  const double width_m = sort_along(&Position::x_m);
+  if (sort_along(&Position::y_m) < width_m) sort_along(&Position::x_m);
+  district = assign_districts(areas.first(areas.size() / 2), max_link_count, district);
+  return assign_districts(areas.subspan(areas.size() / 2), max_link_count, district);
+}
+
+std::map<std::uint32_t, std::uint32_t> find_gateway_districts(const Plan& plan, std::size_t max_link_count) {
+  const Routes routes = find_routes(plan);
+  std::map<std::uint32_t, std::size_t> link_counts;
+  for (const std::uint32_t site : routes.order) link_counts[routes.gateways[site]] += plan.sites[site].neighbors.size();
+  std::vector<GatewayArea> areas;
+  areas.reserve(link_counts.size());
+  for (const auto& [gateway, count] : link_counts) areas.push_back({gateway, plan.sites[gateway].position, count});
+  assign_districts(areas, max_link_count, 0);
+  std::map<std::uint32_t, std::uint32_t> districts;
+  for (const GatewayArea& area : areas) districts[area.gateway] = area.district;
+  return districts;
 }
 
 }  // namespace
 
-// Dinkelbach's method: scale the video so that the tightest known cut is just full. A minimum cut that still has
-// cameras behind it is tighter. The first cut is the links into the gateways.
-Bottleneck find_bottleneck(const Plan& plan, const Routes& routes) {
-  std::vector<Arc> arcs = make_radio_arcs(plan, routes);
-  const std::size_t radio_arc_count = arcs.size();
-  for (const std::uint32_t index : routes.order) {
-    if (plan.sites[index].id.role == Role::kCamera) arcs.push_back({kSource, get_input_vertex(index)});
-  }
-  if (arcs.size() == radio_arc_count) return {};
-  const std::size_t vertex_count = get_input_vertex(plan.sites.size());
-  const FlowNetwork network(vertex_count, arcs);
-
-  std::vector<bool> is_source_side(vertex_count, true);
-  is_source_side[kSink] = false;
-  Bottleneck tightest = measure_cut(plan, arcs, is_source_side);
-  while (true) {
-    for (Arc& arc : std::span(arcs).subspan(radio_arc_count)) {
-      const double bitrate_mbit_s = plan.sites[get_site_index(arc.to)].bitrate_mbit_s / tightest.get_load();
-      arc.capacity = static_cast<std::int64_t>(bitrate_mbit_s * kBitsPerMegabit);
+std::vector<Bottleneck> find_bottlenecks(const Plan& plan, std::span<const std::uint32_t> failed_sites,
+                                         std::size_t max_district_link_count) {
+  const auto gateway_districts = find_gateway_districts(plan, max_district_link_count);
+  // A failure changes only the districts near it, so the cases share most solutions.
+  std::map<SiteSet, std::shared_future<Bottleneck>> solutions;
+  std::vector<std::vector<std::shared_future<Bottleneck>>> case_solutions;
+  boost::asio::thread_pool threads(static_cast<std::size_t>(std::ceil(count_usable_cores())));
+  for (const std::uint32_t failed_site : failed_sites) {
+    const Routes routes = find_routes(plan, failed_site);
+    std::map<std::uint32_t, SiteSet> districts;
+    for (std::uint32_t site = 0; site < plan.sites.size(); ++site) {
+      if (routes.hop_counts[site]) districts[gateway_districts.at(routes.gateways[site])].push_back(site);
     }
-    Bottleneck cut = measure_cut(plan, arcs, network.find_minimum_cut(arcs));
-    if (cut.get_load() <= tightest.get_load()) return tightest;
-    tightest = std::move(cut);
+    case_solutions.emplace_back();
+    for (auto& [district, sites] : districts) {
+      const auto [entry, is_new] = solutions.try_emplace(std::move(sites));
+      if (is_new) {
+        std::packaged_task<Bottleneck()> task([&plan, &key = entry->first] { return solve_district(plan, key); });
+        entry->second = task.get_future();
+        boost::asio::post(threads, std::move(task));
+      }
+      case_solutions.back().push_back(entry->second);
+    }
   }
+  std::vector<Bottleneck> bottlenecks(failed_sites.size());
+  for (std::size_t index = 0; index < bottlenecks.size(); ++index) {
+    for (const std::shared_future<Bottleneck>& solution : case_solutions[index]) {
+      if (solution.get().get_load() > bottlenecks[index].get_load()) bottlenecks[index] = solution.get();
+    }
+  }
+  return bottlenecks;
+}
+
+double get_max_load(const Plan& plan) {
+  const PlanSettings& settings = plan.settings;
+  const bool has_ideal_radios =
+      !settings.is_half_duplex && settings.access_overhead == 0us &&
+      std::ranges::all_of(plan.sites, [](const PlannedSite& site) { return site.link_rates_mbit_s.empty(); });
+  return settings.max_load.value_or(has_ideal_radios ? kMaxLoadOfIdealRadios : kMaxLoadOfOtherRadios);
 }
 
 }  // namespace ridgeline

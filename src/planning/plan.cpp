@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 
+#include "planning/link_rates.h"
 #include "planning/report_text.h"
 #include "planning/steering_columns.h"
 #include "sites/projection.h"
@@ -15,12 +16,18 @@ namespace {
 
 // Below the size of a node's neighbor table.
 constexpr std::size_t kMaxNeighborCount = 1000;
+constexpr double kMaxRadioCount = 64;
 
 PlannedSite convert_row(SiteRow row, const PlanSettings& settings) {
   PlannedSite site{std::move(row.site), std::move(row.record)};
   const SiteRecord& record = site.record;
   site.rate_mbit_s = record.find_number("rate_mbit_s", kMinRateMbitS, kMaxRadioRateMbitS);
   if (!site.rate_mbit_s) site.rate_mbit_s = settings.rate_mbit_s;
+  const double radio_count = record.find_number("radio_count", 1, kMaxRadioCount).value_or(1);
+  site.radio_count = static_cast<std::uint32_t>(radio_count);
+  if (site.radio_count != radio_count) {
+    record.throw_error(fmt::format("radio_count must be an integer, got {}", radio_count));
+  }
   if (site.id.role != Role::kCamera) return site;
   site.bitrate_mbit_s =
       record.find_number("bitrate_mbit_s", kMinRateMbitS, kMaxVideoRateMbitS).value_or(settings.bitrate_mbit_s);
@@ -151,6 +158,7 @@ Plan load_plan(const std::filesystem::path& sites_path, std::filesystem::path se
   project_plan(plan);
   add_listed_links(plan);
   add_links_by_range(plan);
+  read_link_rates(plan);
   warn_of_ambiguous_cameras(plan);
   warn_of_sourceless_cameras(plan);
   return plan;

@@ -13,6 +13,10 @@ inline constexpr std::size_t kMaxLinkCount = 3'000'000;
 struct PlannedSite : Site {
   SiteRecord record;
   std::optional<double> rate_mbit_s;
+  // One per sector.
+  std::uint32_t radio_count = 1;
+  // What this site's row lists, by the neighbor's index.
+  std::map<std::uint32_t, double> link_rates_mbit_s;
   // Cameras only.
   double bitrate_mbit_s = 0;
   VideoConfig video;

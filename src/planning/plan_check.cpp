@@ -1,12 +1,9 @@
 #include "planning/plan_check.h"
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <boost/geometry.hpp>
 
 #include "archive/placement.h"
 #include "planning/report_text.h"
-#include "runtime/program.h"
 
 namespace ridgeline {
 namespace {
@@ -53,25 +50,21 @@ std::size_t count_cameras(const Plan& plan, const Routes& routes) {
 }
 
 std::vector<LoadCase> compute_load_cases(const Plan& plan, const Routes& routes) {
-  const auto compute_case = [&](std::uint32_t failed_gateway) {
-    const Routes remaining = find_routes(plan, failed_gateway);
-    LoadCase entry{failed_gateway, count_cameras(plan, routes) - count_cameras(plan, remaining),
-                   find_bottleneck(plan, remaining)};
-    for (const std::uint32_t site : remaining.order)
-      entry.video_mbit_s[remaining.gateways[site]] += plan.sites[site].bitrate_mbit_s;
-    return entry;
-  };
-  // The cases that run at once take at most the memory of the largest plan.
-  const auto core_count = static_cast<std::size_t>(std::ceil(count_usable_cores()));
   std::vector<std::uint32_t> failed_gateways{kNoSite};
   std::copy_n(routes.order.begin(), plan.count_sites(Role::kGateway), std::back_inserter(failed_gateways));
-  boost::asio::thread_pool threads(
-      std::min({core_count, failed_gateways.size(), kMaxLinkCount / std::max<std::size_t>(plan.link_count, 1)}));
-  std::vector<LoadCase> cases(failed_gateways.size());
-  for (std::size_t index = 0; index < cases.size(); ++index) {
-    boost::asio::post(threads, [&, index] { cases[index] = compute_case(failed_gateways[index]); });
+  std::vector<Bottleneck> bottlenecks = find_bottlenecks(plan, failed_gateways);
+  const std::size_t camera_count = count_cameras(plan, routes);
+  const double max_load = get_max_load(plan);
+  std::vector<LoadCase> cases;
+  for (std::size_t index = 0; index < failed_gateways.size(); ++index) {
+    const Routes remaining = find_routes(plan, failed_gateways[index]);
+    LoadCase entry{failed_gateways[index], camera_count - count_cameras(plan, remaining),
+                   std::move(bottlenecks[index])};
+    if (!entry.bottleneck.cameras.empty()) entry.headroom = max_load / entry.bottleneck.get_load() - 1;
+    for (const std::uint32_t site : remaining.order)
+      entry.video_mbit_s[remaining.gateways[site]] += plan.sites[site].bitrate_mbit_s;
+    cases.push_back(std::move(entry));
   }
-  threads.join();
   return cases;
 }
 
@@ -100,10 +93,10 @@ std::vector<WiredLoad> compute_wired_loads(const Plan& plan, std::span<const Loa
 }
 
 // Returns the cameras that would show only stills in some load case.
-std::vector<std::string> list_overloaded_cameras_without_substream(const Plan& plan, std::span<const LoadCase> cases) {
+std::vector<std::string> list_overloaded_cameras_without_substream(const Plan& plan, const PlanCheck& check) {
   std::set<std::string> labels;
-  for (const LoadCase& entry : cases) {
-    if (entry.bottleneck.get_load() <= plan.settings.max_load) continue;
+  for (const LoadCase& entry : check.load_cases) {
+    if (entry.bottleneck.get_load() <= check.max_load) continue;
     for (const std::uint32_t camera : entry.bottleneck.cameras) {
       if (plan.sites[camera].video.substream_source.empty()) labels.insert(plan.sites[camera].label);
     }
@@ -121,15 +114,13 @@ void add_findings(const Plan& plan, PlanCheck& check) {
   if (const std::size_t count = check.single_points.size()) {
     check.warnings.push_back(format_count(count, "single point") + " of failure");
   }
-  const auto is_overloaded = [&](const LoadCase& entry) {
-    return entry.bottleneck.get_load() > plan.settings.max_load;
-  };
+  const auto is_overloaded = [&](const LoadCase& entry) { return entry.bottleneck.get_load() > check.max_load; };
   if (is_overloaded(check.load_cases.front())) {
     check.errors.emplace_back("the mesh is overloaded with every gateway up");
   } else if (const std::size_t count = std::ranges::count_if(check.load_cases, is_overloaded)) {
     check.warnings.push_back(format_count(count, "gateway") + " whose failure overloads the mesh");
   }
-  if (const auto labels = list_overloaded_cameras_without_substream(plan, check.load_cases); !labels.empty()) {
+  if (const auto labels = list_overloaded_cameras_without_substream(plan, check); !labels.empty()) {
     check.warnings.push_back("without a substream, these cameras freeze in that overload: " + format_list(labels, 10));
   }
   const std::size_t archive_count = plan.count_sites(Role::kArchive);
@@ -151,6 +142,7 @@ void add_findings(const Plan& plan, PlanCheck& check) {
 PlanCheck check_plan(const Plan& plan) {
   const Routes routes = find_routes(plan);
   PlanCheck check{.single_points = find_single_points(plan, routes),
+                  .max_load = get_max_load(plan),
                   .load_cases = compute_load_cases(plan, routes),
                   .archive_bytes = compute_archive_mbit_s(plan) * 1e6 / 8 * to_seconds(plan.settings.archive.retention),
                   .warnings = plan.warnings};

@@ -26,6 +26,8 @@ struct LoadCase {
   // Those that have a route only while the gateway is up.
   std::size_t disconnected_camera_count = 0;
   Bottleneck bottleneck;
+  // The share by which every camera's bitrate could rise. It is negative in overload.
+  double headroom = 0;
   // By gateway, the video of the cameras that are nearest to it.
   std::map<std::uint32_t, double> video_mbit_s;
 };
@@ -42,6 +44,8 @@ struct PlanCheck {
   std::uint32_t max_hop_count = 0;
   // By descending camera count.
   std::vector<SinglePoint> single_points;
+  // The share of the capacity limit above which a case is overloaded.
+  double max_load = 0;
   // The first has every gateway up.
   std::vector<LoadCase> load_cases;
   // The mean for one archive node over the retention period.

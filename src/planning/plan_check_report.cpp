@@ -23,11 +23,6 @@ std::string describe_site(const PlannedSite& site) {
   return fmt::format("{} {}{}", to_string(site.id.role), site.label, name);
 }
 
-// The share by which every camera's bitrate could rise. It is negative in overload.
-double compute_headroom(const Plan& plan, const Bottleneck& bottleneck) {
-  return plan.settings.max_load / bottleneck.get_load() - 1;
-}
-
 std::string describe_entry(const Plan& plan, const UnreachableSite& entry) {
   return fmt::format("{}: the nearest connected site is {}, at {:.1f} km", describe_site(plan.sites[entry.site]),
                      describe_site(plan.sites[entry.nearest_site]), entry.distance_m / 1000);
@@ -47,7 +42,7 @@ std::string describe_entry(const Plan& plan, const LoadCase& entry) {
     text += fmt::format(" {} disconnected;", format_count(entry.disconnected_camera_count, "camera"));
   }
   if (cut.cameras.empty()) return text + " no video arrives";
-  const double headroom = compute_headroom(plan, cut);
+  const double headroom = entry.headroom;
   return text +
          fmt::format(
              " load {:.2f}, headroom {:+.0f}%{}\n      {:.1f} Mbit/s from {} must cross {:.1f} Mbit/s, sent by {}",
@@ -88,7 +83,7 @@ Json convert_entry(const Plan& plan, const LoadCase& entry) {
   return {{"gateway_down", entry.failed_gateway == kNoSite ? Json() : Json(plan.sites[entry.failed_gateway].label)},
           {"disconnected_camera_count", entry.disconnected_camera_count},
           {"load", cut.get_load()},
-          {"headroom", cut.cameras.empty() ? Json() : Json(compute_headroom(plan, cut))},
+          {"headroom", cut.cameras.empty() ? Json() : Json(entry.headroom)},
           {"bottleneck",
            {{"video_mbit_s", cut.video_mbit_s},
             {"capacity_mbit_s", cut.capacity_mbit_s},
@@ -121,9 +116,10 @@ std::string format_plan_check(const Plan& plan, const PlanCheck& check) {
 
   std::vector<LoadCase> cases = check.load_cases;
   std::ranges::stable_sort(std::span(cases).subspan(1), std::greater{}, [](const LoadCase& entry) {
-    return std::pair(entry.disconnected_camera_count, entry.bottleneck.get_load());
+    // The solver's rounding errors must not order equal loads.
+    return std::pair(entry.disconnected_camera_count, std::llround(1e6 * entry.bottleneck.get_load()));
   });
-  text += format_section(plan, fmt::format("Load at the bottleneck, of at most {:.2f}", plan.settings.max_load), cases);
+  text += format_section(plan, fmt::format("Load at the bottleneck, of at most {:.2f}", check.max_load), cases);
   text += format_section(plan, "Wired bandwidth, with any one gateway down", check.wired_loads);
   text += "\n";
   for (const std::string& error : check.errors) text += "error: " + error + "\n";
@@ -147,7 +143,7 @@ Json make_plan_check_json(const Plan& plan, const PlanCheck& check) {
           {"unreachable_cameras", convert_entries(plan, check.unreachable_cameras)},
           {"unreachable_relays", convert_entries(plan, check.unreachable_relays)},
           {"single_points_of_failure", convert_entries(plan, check.single_points)},
-          {"max_load", plan.settings.max_load},
+          {"max_load", check.max_load},
           {"load_cases", convert_entries(plan, check.load_cases)},
           {"wired_bandwidth", convert_entries(plan, check.wired_loads)}};
 }

@@ -19,7 +19,9 @@ void read_node_path(const TomlTable& table, std::string_view key, std::filesyste
 void read_radio(const TomlTable& table, PlanSettings& settings) {
   if (const auto range_km = table.find_number("range_km", 0.001, 1000)) settings.range_m = *range_km * 1000;
   settings.rate_mbit_s = table.find_number("rate_mbit_s", kMinRateMbitS, kMaxRadioRateMbitS);
-  settings.max_load = table.find_number("max_load", 0.01, 1).value_or(settings.max_load);
+  settings.max_load = table.find_number("max_load", 0.01, 1);
+  settings.is_half_duplex = table.find_bool("half_duplex").value_or(false);
+  settings.access_overhead = from_seconds(table.find_number("access_overhead_us", 0, 100'000).value_or(0) / 1e6);
   if (const auto loss = table.find_pair("loss", 0, 0.95)) {
     if (loss->front() > loss->back()) table.throw_error("loss", "must be [minimum, maximum]");
     std::tie(settings.min_loss, settings.max_loss) = std::pair(loss->front(), loss->back());

@@ -23,8 +23,11 @@ struct PlanSettings {
   // A link's mean loss at length 0 and at `range_m`.
   double min_loss = 0.05;
   double max_loss = 0.40;
-  // The share of the capacity bound that video may take.
-  double max_load = 0.6;
+  bool is_half_duplex = false;
+  // Airtime that each aggregate costs on top of its frames.
+  Duration access_overhead{};
+  // Overrides the default of get_max_load().
+  std::optional<double> max_load;
   double bitrate_mbit_s = 1.5;
 
   ProtocolOptions protocol;

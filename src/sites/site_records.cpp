@@ -56,6 +56,8 @@ std::string find_field_name(const std::string& heading) {
                              "host",
                              "gateway_url",
                              "rate_mbit_s",
+                             "link_rates_mbit_s",
+                             "radio_count",
                              "bitrate_mbit_s",
                              "video_source",
                              "video_substream_source",

@@ -17,6 +17,8 @@ using Json = nlohmann::ordered_json;
 
 const std::filesystem::path kExamples = std::filesystem::path(RIDGELINE_SOURCE_DIRECTORY) / "examples";
 constexpr const char* kLosslessRadios = "radio = {loss = [0, 0], rate_mbit_s = 10}";
+// The share of a full frame's airtime that is video.
+constexpr double kVideoShare = 1360.0 / 1427;
 
 class PlanCheckTest : public PlanFixture {
  protected:
@@ -48,8 +50,8 @@ TEST_F(PlanCheckTest, TheExampleReportIsCurrent) {
 TEST_F(PlanCheckTest, TheExampleSettingsAreTheDefaults) {
   const auto get_values = [](const PlanSettings& settings) {
     return std::tuple(settings.range_m, settings.rate_mbit_s, settings.min_loss, settings.max_loss, settings.max_load,
-                      settings.bitrate_mbit_s, settings.spool_quota_bytes, settings.archive.retention,
-                      settings.archive.quota_bytes);
+                      settings.is_half_duplex, settings.access_overhead, settings.bitrate_mbit_s,
+                      settings.spool_quota_bytes, settings.archive.retention, settings.archive.quota_bytes);
   };
   EXPECT_EQ(get_values(load_plan_settings(kExamples / "settings.toml")), get_values({}));
 }
@@ -105,7 +107,7 @@ TEST_F(PlanCheckTest, SinglePointsAreExactlyTheSitesWhoseFailureDisconnectsACame
   EXPECT_GT(point_count, 100);
 }
 
-// With lossless links, a set of transmitters is a cut, and it carries 10 Mbit/s for each of them.
+// With lossless links, a set of transmitters is a cut, and it carries 10 Mbit/s of frames for each of them.
 TEST_F(PlanCheckTest, TheBottleneckIsTheTightestOfAllCuts) {
   for (std::uint32_t seed = 0; seed < 30; ++seed) {
     const Plan plan = make_random_plan(seed, 8, 20, 0.07);
@@ -124,8 +126,62 @@ TEST_F(PlanCheckTest, TheBottleneckIsTheTightestOfAllCuts) {
       }
       if (relay_set != 0) expected_load = std::max(expected_load, video_mbit_s / 10 / std::popcount(relay_set));
     }
-    EXPECT_NEAR(find_bottleneck(plan, routes).get_load(), expected_load, 1e-6) << "seed " << seed;
+    EXPECT_NEAR(find_bottlenecks(plan, std::array{kNoSite})[0].get_load(), expected_load / kVideoShare, 1e-6)
+        << "seed " << seed;
   }
+}
+
+TEST_F(PlanCheckTest, TakesRatesPerLinkAndRadiosPerSite) {
+  const auto compute_capacity = [&](const std::string& relay_cells, const std::string& settings) {
+    const Json result = check_sites(
+        "id,role,lat,lon,links,Link rates (Mbit/s),radio_count\ng,gateway,0,0,r,r=30\nc,camera,0,0.02,r\n"
+        "r,relay,0,0.01,c," +
+            relay_cells,
+        "[radio]\nloss = [0, 0]\n" + settings);
+    return result["load_cases"][0]["bottleneck"]["capacity_mbit_s"].get<double>() / kVideoShare;
+  };
+  EXPECT_NEAR(compute_capacity("", ""), 30, 1e-6);
+  EXPECT_NEAR(compute_capacity("", "rate_mbit_s = 12"), 12, 1e-6);
+  EXPECT_NEAR(compute_capacity("\" g = 6,5;\"", ""), 6.5, 1e-6);
+  EXPECT_NEAR(compute_capacity("c=130|g=90", ""), 90, 1e-6);
+  EXPECT_NEAR(compute_capacity("", "half_duplex = true"), 20, 1e-6);
+  EXPECT_NEAR(compute_capacity(",2", "half_duplex = true"), 30, 1e-6);
+  EXPECT_LT(compute_capacity("", "access_overhead_us = 1000"), 28);
+}
+
+TEST_F(PlanCheckTest, NamesTheFaultOfALinkRateOrRadioCount) {
+  const std::string sites = "id,role,lat,lon,link_rates_mbit_s,radio_count\ng,gateway,0,0\nc,camera,0,0.02,";
+  for (const auto& [cells, message] : {std::pair{"26", "must be a list like"},
+                                       {"g=", "must be a list like"},
+                                       {"\"g=26, h=5\"", "must be a list like"},
+                                       {"g=fast", "link_rates_mbit_s"},
+                                       {"g=26;g=52", "twice"},
+                                       {",1.5", "radio_count must be an integer"}}) {
+    const std::string text = sites + cells;
+    EXPECT_THAT([&] { return make_plan(text); }, testing::ThrowsMessage<ConfigError>(HasSubstr(message)));
+  }
+  EXPECT_THAT(make_plan(sites + "h=26").warnings, Contains("link_rates_mbit_s names links that do not exist: c to h"));
+}
+
+TEST_F(PlanCheckTest, PlansALowerLoadForRealRadios) {
+  const std::string sites = "id,role,lat,lon\ng,gateway,0,0\nc,camera,0,0.02";
+  EXPECT_LT(check_sites(sites, "radio.half_duplex = true")["max_load"], check_sites(sites)["max_load"]);
+  EXPECT_EQ(check_sites(sites, "radio = {half_duplex = true, max_load = 0.9}")["max_load"], 0.9);
+}
+
+TEST_F(PlanCheckTest, DistrictsNeverUnderstateTheLoad) {
+  std::size_t overstated_count = 0;
+  for (std::uint32_t seed = 0; seed < 20; ++seed) {
+    const Plan plan = make_random_plan(seed, 60, 40, 0.1);
+    const std::array<std::uint32_t, 3> failed_sites{kNoSite, 0, 1};
+    const std::vector<Bottleneck> whole = find_bottlenecks(plan, failed_sites);
+    const std::vector<Bottleneck> divided = find_bottlenecks(plan, failed_sites, 1);
+    EXPECT_GE(divided[0].get_load(), whole[0].get_load() - 1e-9) << "seed " << seed;
+    if (divided[0].get_load() > whole[0].get_load() + 1e-9) ++overstated_count;
+    // One gateway is one district.
+    for (const std::size_t index : {1, 2}) EXPECT_NEAR(divided[index].get_load(), whole[index].get_load(), 1e-9);
+  }
+  EXPECT_GT(overstated_count, 0);
 }
 
 TEST_F(PlanCheckTest, WiredBandwidthCoversThreeCopiesAndAFailedGateway) {
@@ -158,11 +214,11 @@ TEST_F(PlanCheckTest, ReportsAGatewayWhoseFailureOverloadsTheRest) {
       "id,role,lat,lon,links,bitrate_mbit_s,rate_mbit_s\ng1,gateway,0,0,r1\ng2,gateway,0,0,r2\n"
       "r1,relay,0,0,c1;c2,,20\nr2,relay,0,0,c1;c2\nc1,camera,0,0,r1,\"4,5\"\nc2,camera,0,0,r1,3.5\na,archive",
       kLosslessRadios);
-  EXPECT_DOUBLE_EQ(result["load_cases"][0]["load"], 0.45);
+  EXPECT_NEAR(result["load_cases"][0]["load"], 0.45 / kVideoShare, 1e-9);
   const Json& outage = result["load_cases"][1];
   EXPECT_EQ(outage["gateway_down"], "g1");
-  EXPECT_DOUBLE_EQ(outage["load"], 0.8);
-  EXPECT_DOUBLE_EQ(outage["headroom"], -0.25);
+  EXPECT_NEAR(outage["load"], 0.8 / kVideoShare, 1e-9);
+  EXPECT_NEAR(outage["headroom"], 0.75 * kVideoShare - 1, 1e-9);
   EXPECT_EQ(outage["bottleneck"]["senders"], Json{"r2"});
   EXPECT_THAT(result["errors"], testing::IsEmpty());
   EXPECT_THAT(result["warnings"], Contains("1 gateway whose failure overloads the mesh"));
@@ -171,7 +227,8 @@ TEST_F(PlanCheckTest, ReportsAGatewayWhoseFailureOverloadsTheRest) {
 TEST_F(PlanCheckTest, ALongLinkCarriesLessAndOverloadIsAnError) {
   const Json result = check_sites("id,role,lat,lon,links\ng,gateway,0,0\nc,camera,0,0.1,g\na,archive",
                                   "radio.rate_mbit_s = 4\narchive.quota_mib = 231_743\nvideo.source = '/a.mp4'");
-  EXPECT_DOUBLE_EQ(result["load_cases"][0]["bottleneck"]["capacity_mbit_s"], 2.4);
+  // A loss of 40% of 1,250-byte frames is 40.9% of full ones.
+  EXPECT_NEAR(result["load_cases"][0]["bottleneck"]["capacity_mbit_s"], 4 * 0.59094 * kVideoShare, 1e-4);
   EXPECT_EQ(result["load_cases"][1]["disconnected_camera_count"], 1);
   EXPECT_THAT(result["errors"], ElementsAre(HasSubstr("overloaded")));
   EXPECT_EQ(result["archive_bytes_per_node"], 486'000'000'000);
