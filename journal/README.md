@@ -1,0 +1,18 @@
+# Design decisions
+
+Each file has one decision: the problem, the options with their figures, and what failed. It describes the code of its
+time; [the manual](../README.md#manual) describes today's. [bugs/](bugs/) has a file per bug, and [reviews/](reviews/) the
+findings of independent tests.
+
+| area | decisions |
+| --- | --- |
+| Links and routing | [The mesh](mesh.md), [link airtime and fades](link-airtime.md), [control on measured quantities](mesh-control.md), [a shortage of CPU time](cpu-shortage.md) |
+| Overload | [Price, drops and shedding](congestion.md), [resuming and failover](shedding.md), [pictures in severe overload](severe-overload.md) |
+| Coding | [The fountain code](fountain-code.md), [redundancy](redundancy.md), [block length](block-length.md), [the loss sweep](loss-sweep.md) |
+| Cameras | [Ingest](ingest.md), [dates](dates.md), [steering](steering.md) |
+| Gateways and viewers | [Serving viewers](gateway.md), [slow connections](slow-connections.md), [the HTTP server](http.md), [a crowd](gateway-overload.md), [ten times the region](wired-scale.md), [the console](console.md) |
+| Archive | [Quorum, repair and retention](archive.md), [holds and placement](archive-holds.md) |
+| Operation | [Deployment](deployment.md), [the process runtime](runtime.md), [late wake-ups](late-wakeups.md) |
+| Test bed | [The simulator](simulator.md), [a strict radio model](strict-testbed.md), [the capacity limit](capacity-limit.md), [the checker](history-checker.md), [fault testing](fault-testing.md) |
+| Reviews | [The audit](audit.md), [the design](design-review.md), [relaxed tests](test-waivers.md), [a test under load](substream-test-under-load.md) |
+| Measurements | [The baseline](baseline.md), [SRT and RIST](peers.md), versions [0.4.0](results-0.4.0.md), [0.6.0](results-0.6.0.md), [0.7.0](results-0.7.0.md) and [0.8.0](results-0.8.0.md) |
