@@ -1,7 +1,7 @@
 #pragma once
 
 #include "camera/clock_history.h"
-#include "camera/disk_queue.h"
+#include "camera/ordered_disk_queue.h"
 
 namespace ridgeline {
 
@@ -44,7 +44,7 @@ class ClockRecorder {
   MonotonicTime settling_end_time_ = kNever;
   MonotonicTime write_time_ = kDistantPast;
   // Last, so that its destructor waits for the disk before any other member is destroyed.
-  DiskQueue disk_;
+  OrderedDiskQueue disk_;
 };
 
 }  // namespace ridgeline

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "camera/disk_queue.h"
+#include "camera/ordered_disk_queue.h"
 #include "camera/spool_files.h"
 #include "wire/camera_messages.h"
 
@@ -174,7 +174,7 @@ class Spool {
   std::int64_t excess_bytes_ = 0;
   Losses losses_;
   // Last, so that its destructor waits for the disk before any other member is destroyed.
-  DiskQueue disk_;
+  OrderedDiskQueue disk_;
 };
 
 }  // namespace ridgeline

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "camera/disk_queue.h"
+#include "camera/ordered_disk_queue.h"
 #include "steering/steering_controller.h"
 
 namespace ridgeline {
@@ -23,7 +23,7 @@ class SteeringStore {
   SteeringController& controller_;
   // As last written.
   StalePosition stale_position_;
-  DiskQueue disk_;
+  OrderedDiskQueue disk_;
 };
 
 }  // namespace ridgeline

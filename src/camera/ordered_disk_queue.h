@@ -8,7 +8,7 @@
 namespace ridgeline {
 
 // Runs disk operations in order and off the node's thread, so that a disk that stalls does not stall live video.
-class DiskQueue {
+class OrderedDiskQueue {
  public:
   // Runs on the node's thread, with its operation's result.
   using Completion = std::function<void()>;
@@ -16,10 +16,10 @@ class DiskQueue {
   using Operation = std::function<Completion()>;
 
   // If `run_in_background` is empty, push() runs the operation and its completion at once.
-  explicit DiskQueue(BackgroundRunner run_in_background) : run_in_background_(std::move(run_in_background)) {}
-  DiskQueue(const DiskQueue&) = delete;
-  DiskQueue& operator=(const DiskQueue&) = delete;
-  ~DiskQueue();
+  explicit OrderedDiskQueue(BackgroundRunner run_in_background) : run_in_background_(std::move(run_in_background)) {}
+  OrderedDiskQueue(const OrderedDiskQueue&) = delete;
+  OrderedDiskQueue& operator=(const OrderedDiskQueue&) = delete;
+  ~OrderedDiskQueue();
 
   void push(Operation operation);
   // Runs the completions that are ready. Call it regularly until is_idle().
