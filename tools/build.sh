@@ -46,6 +46,8 @@ get_job_count() {
 build_target() (
   local directory=$1 target=$2 setting
   local settings=(CMAKE_BUILD_TYPE:STRING=Release "${@:3}")
+  # With relative paths, ccache shares objects between checkouts.
+  export CCACHE_BASEDIR=$PWD
   mkdir -p "$directory"
   # Several runs may start at once.
   exec 9> "$directory/.lock"
