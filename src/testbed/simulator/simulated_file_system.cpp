@@ -4,6 +4,8 @@
 #include <boost/icl/interval_set.hpp>
 #include <system_error>
 
+#include "testbed/simulator/stored_bytes.h"
+
 namespace ridgeline {
 namespace {
 
@@ -20,7 +22,7 @@ struct SimulatedFileSystem::Inode {
   };
 
   // By offset, without gaps.
-  std::map<std::uint64_t, SharedBytes> pieces;
+  std::map<std::uint64_t, StoredBytes> pieces;
   std::uint64_t size = 0;
   std::uint64_t synced_size = 0;
   // Written by write_at() since the last sync.
@@ -32,7 +34,7 @@ struct SimulatedFileSystem::Inode {
   void append(SharedBytes bytes) {
     if (bytes.empty()) return;
     const std::uint64_t offset = std::exchange(size, size + bytes.size());
-    pieces.emplace_hint(pieces.end(), offset, std::move(bytes));
+    pieces.emplace_hint(pieces.end(), offset, StoredBytes(std::move(bytes)));
   }
 
   // Requires offset < size.
@@ -44,7 +46,7 @@ struct SimulatedFileSystem::Inode {
     const auto piece = find_piece(offset);
     const std::size_t head_size = offset - piece->first;
     if (head_size == 0) return piece;
-    const SharedBytes whole = std::exchange(piece->second, piece->second.slice(0, head_size));
+    const StoredBytes whole = std::exchange(piece->second, piece->second.slice(0, head_size));
     return pieces.emplace(offset, whole.slice(head_size, whole.size() - head_size)).first;
   }
 
@@ -55,7 +57,7 @@ struct SimulatedFileSystem::Inode {
     // This split may add the successor of `first`, so it must precede std::next().
     const auto end = split_piece(offset + bytes.size());
     pieces.erase(std::next(first), end);
-    first->second = bytes;
+    first->second = StoredBytes(bytes);
   }
 
   // Calls `visit` with each piece that overlaps `range`, and the offset and size of the overlap in that piece.
@@ -72,10 +74,11 @@ struct SimulatedFileSystem::Inode {
   // Copies the pieces first, since other nodes share them.
   template <typename Transform>
   void modify_range(Range range, Transform transform) {
-    visit_range(range, [&](SharedBytes& bytes, std::size_t offset, std::size_t size_bytes) {
-      Bytes copy(bytes.view().begin(), bytes.view().end());
+    visit_range(range, [&](StoredBytes& bytes, std::size_t offset, std::size_t size_bytes) {
+      Bytes copy;
+      bytes.append_to(copy);
       for (std::uint8_t& byte : MutableByteView(copy).subspan(offset, size_bytes)) byte = transform(byte);
-      bytes = SharedBytes(std::move(copy));
+      bytes = StoredBytes(SharedBytes(std::move(copy)));
     });
   }
 
@@ -126,11 +129,12 @@ class SimulatedFileSystem::OpenFile final : public File {
     if (offset >= inode_->size) return {};
     size_bytes = std::min<std::uint64_t>(size_bytes, inode_->size - offset);
     const auto& [first_offset, first] = *inode_->find_piece(offset);
-    if (offset + size_bytes <= first_offset + first.size()) return first.slice(offset - first_offset, size_bytes);
+    if (offset + size_bytes <= first_offset + first.size())
+      return first.slice(offset - first_offset, size_bytes).load_bytes();
     Bytes result;
     result.reserve(size_bytes);
-    inode_->visit_range({offset, offset + size_bytes}, [&](SharedBytes& bytes, std::size_t begin, std::size_t count) {
-      result.insert(result.end(), bytes.data() + begin, bytes.data() + begin + count);
+    inode_->visit_range({offset, offset + size_bytes}, [&](StoredBytes& bytes, std::size_t begin, std::size_t count) {
+      bytes.slice(begin, count).append_to(result);
     });
     return SharedBytes(std::move(result));
   }
