@@ -24,10 +24,17 @@ bool is_partitioned(const WiredEndpoint& first, NodeId first_id, const WiredEndp
 
 }  // namespace
 
+void WiredEndpoint::mark_pending(const SocketPointer& socket) {
+  if (!std::exchange(socket->is_pending, true)) pending_sockets_.push_back(socket);
+}
+
 // What the kernel has already accepted is still delivered.
-void WiredEndpoint::Socket::close() {
-  is_closed = true;
-  for (; outgoing_bytes > kSocketBufferBytes; outgoing.pop_back()) outgoing_bytes -= get_wire_size(outgoing.back());
+void WiredEndpoint::close_socket(const SocketPointer& socket) {
+  socket->is_closed = true;
+  for (; socket->outgoing_bytes > kSocketBufferBytes; socket->outgoing.pop_back()) {
+    socket->outgoing_bytes -= get_wire_size(socket->outgoing.back());
+  }
+  mark_pending(socket);
 }
 
 void WiredEndpoint::connect(NodeId peer) {
@@ -42,15 +49,16 @@ void WiredEndpoint::disconnect(NodeId peer) {
 
 void WiredEndpoint::send(NodeId peer, Message message) {
   RIDGELINE_CHECK(message.header.size() <= kMaxMessageHeaderBytes && message.body.size() <= kMaxMessageBodyBytes);
-  Socket* socket = find_announced_socket(peer);
+  const SocketPointer* socket = find_announced_socket(peer);
   if (socket == nullptr) return;
-  socket->outgoing_bytes += get_wire_size(message);
-  socket->outgoing.push_back(std::move(message));
+  (*socket)->outgoing_bytes += get_wire_size(message);
+  (*socket)->outgoing.push_back(std::move(message));
+  mark_pending(*socket);
 }
 
 std::size_t WiredEndpoint::get_backlog_bytes(NodeId peer) const {
-  const Socket* socket = find_announced_socket(peer);
-  return socket == nullptr ? 0 : std::max(socket->outgoing_bytes, kSocketBufferBytes) - kSocketBufferBytes;
+  const SocketPointer* socket = find_announced_socket(peer);
+  return socket == nullptr ? 0 : std::max((*socket)->outgoing_bytes, kSocketBufferBytes) - kSocketBufferBytes;
 }
 
 void WiredEndpoint::dispatch_events(Node& node, MonotonicTime now) {
@@ -72,19 +80,19 @@ void WiredEndpoint::dispatch_events(Node& node, MonotonicTime now) {
 }
 
 void WiredEndpoint::reset() {
-  for (const Event& event : std::exchange(events_, {})) event.socket->close();
-  for (const auto& [peer, socket] : std::exchange(sockets_, {})) socket->close();
+  for (const Event& event : std::exchange(events_, {})) close_socket(event.socket);
+  for (const auto& [peer, socket] : std::exchange(sockets_, {})) close_socket(socket);
   dialed_peers_.clear();
   pending_dials_.clear();
 }
 
-WiredEndpoint::Socket* WiredEndpoint::find_announced_socket(NodeId peer) const {
+const WiredEndpoint::SocketPointer* WiredEndpoint::find_announced_socket(NodeId peer) const {
   const auto entry = sockets_.find(peer);
-  return entry != sockets_.end() && entry->second->is_announced ? entry->second.get() : nullptr;
+  return entry != sockets_.end() && entry->second->is_announced ? &entry->second : nullptr;
 }
 
 void WiredEndpoint::close_socket(NodeId peer) {
-  if (const auto entry = sockets_.extract(peer)) entry.mapped()->close();
+  if (const auto entry = sockets_.extract(peer)) close_socket(entry.mapped());
 }
 
 void WiredEndpoint::report_disconnection(Node& node, MonotonicTime now, NodeId peer) {
@@ -94,23 +102,24 @@ void WiredEndpoint::report_disconnection(Node& node, MonotonicTime now, NodeId p
 }
 
 void WiredFabric::exchange_messages(Duration now) {
-  std::erase_if(connections_, [](const auto& connection) {
-    const auto& [first, second] = connection;
-    return (first->is_closed && second->is_closed) || first->is_finished || second->is_finished;
-  });
+  flows_.clear();
   for (auto& [id, endpoint] : endpoints_) {
     const std::optional<DataRate> rate = endpoint.status.link_rate;
     endpoint.send_budget_ = endpoint.receive_budget_ = {rate ? count_bytes_per_step(*rate) : SIZE_MAX};
+    std::erase_if(endpoint.pending_sockets_, [](const SocketPointer& socket) {
+      socket->is_pending =
+          !socket->is_finished && !socket->peer_socket->is_closed && (socket->is_closed || !socket->outgoing.empty());
+      return !socket->is_pending;
+    });
+    for (const SocketPointer& socket : endpoint.pending_sockets_) add_flow(socket);
   }
-  flows_.clear();
-  for (const auto& [first, second] : connections_) {
-    if (first->owner->status.is_isolated || second->owner->status.is_isolated) continue;
-    if (is_partitioned(*first->owner, second->peer, *second->owner, first->peer)) continue;
-    add_flow(*first, second);
-    add_flow(*second, first);
+  for (const Flow& flow : flows_) {
+    ++(*flow.sender)->owner->send_budget_.flow_count;
+    ++(*flow.sender)->peer_socket->owner->receive_budget_.flow_count;
   }
   // What a small flow leaves of its share goes to the larger ones.
-  std::ranges::stable_sort(flows_, {}, &Flow::demand_bytes);
+  std::ranges::sort(flows_, {},
+                    [](const Flow& flow) { return std::pair(flow.demand_bytes, (*flow.sender)->serial_number); });
   for (const Flow& flow : flows_) transfer_messages(flow, now);
   for (; !delayed_events_.empty() && delayed_events_.front().first <= now; delayed_events_.pop_front()) {
     WiredEndpoint::Event& event = delayed_events_.front().second;
@@ -123,40 +132,39 @@ void WiredFabric::exchange_messages(Duration now) {
 
 void WiredFabric::complete_dials(NodeId id, WiredEndpoint& dialer, Duration now) {
   const auto can_connect = [](const WiredEndpoint& end) { return end.status.is_running && !end.status.is_isolated; };
-  const auto open_socket = [](WiredEndpoint& owner, NodeId peer) {
-    auto socket = std::make_shared<WiredEndpoint::Socket>(WiredEndpoint::Socket{.peer = peer, .owner = &owner});
-    owner.events_.push_back({WiredEndpoint::Event::Kind::kConnected, socket});
-    return socket;
-  };
   for (auto& [peer, attempt_time] : dialer.pending_dials_) {
     if (now < attempt_time) continue;
     attempt_time = now + kRedialInterval;
     const auto listener = endpoints_.find(peer);
     if (listener == endpoints_.end() || !can_connect(dialer) || !can_connect(listener->second)) continue;
     if (is_partitioned(dialer, id, listener->second, peer)) continue;
-    dialer.sockets_[peer] = open_socket(dialer, peer);
-    connections_.emplace_back(dialer.sockets_[peer], open_socket(listener->second, id));
+    const auto ends = std::make_shared<std::array<WiredEndpoint::Socket, 2>>();
+    auto& [first, second] = *ends;
+    first = {peer, &dialer, &second, socket_count_++};
+    second = {id, &listener->second, &first, socket_count_++};
+    for (WiredEndpoint::Socket& socket : *ends) {
+      socket.owner->events_.push_back({WiredEndpoint::Event::Kind::kConnected, {ends, &socket}});
+    }
+    dialer.sockets_[peer] = {ends, &first};
   }
   std::erase_if(dialer.pending_dials_, [&](const auto& dial) { return dialer.sockets_.contains(dial.first); });
 }
 
-void WiredFabric::add_flow(WiredEndpoint::Socket& sender, const SocketPointer& receiver) {
-  if (sender.outgoing.empty() && !sender.is_closed) return;
-  WiredEndpoint& endpoint = *receiver->owner;
-  if (receiver->is_closed || !endpoint.status.is_running) return;
-  if (sender.outgoing.empty()) sender.transferred_bytes = 0;
-  const auto peer_rate = endpoint.peer_read_rates.find(receiver->peer);
+void WiredFabric::add_flow(const SocketPointer& sender) {
+  const NodeId sender_id = sender->peer_socket->peer;
+  const WiredEndpoint& endpoint = *sender->peer_socket->owner;
+  if (!endpoint.status.is_running || endpoint.status.is_isolated || sender->owner->status.is_isolated) return;
+  if (is_partitioned(*sender->owner, sender_id, endpoint, sender->peer)) return;
+  if (sender->outgoing.empty()) sender->transferred_bytes = 0;
+  const auto peer_rate = endpoint.peer_read_rates.find(sender_id);
   const DataRate rate = peer_rate == endpoint.peer_read_rates.end() ? endpoint.status.read_rate : peer_rate->second;
-  flows_.push_back(
-      {&sender, &receiver, std::min(sender.outgoing_bytes - sender.transferred_bytes, count_bytes_per_step(rate))});
-  ++sender.owner->send_budget_.flow_count;
-  ++endpoint.receive_budget_.flow_count;
+  flows_.push_back({&sender, std::min(sender->outgoing_bytes - sender->transferred_bytes, count_bytes_per_step(rate))});
 }
 
 void WiredFabric::transfer_messages(const Flow& flow, Duration now) {
   using Kind = WiredEndpoint::Event::Kind;
-  WiredEndpoint::Socket& sender = *flow.sender;
-  const SocketPointer& receiver = *flow.receiver;
+  WiredEndpoint::Socket& sender = **flow.sender;
+  const SocketPointer receiver(*flow.sender, sender.peer_socket);
   WiredEndpoint& endpoint = *receiver->owner;
   const std::array budgets{&sender.owner->send_budget_, &endpoint.receive_budget_};
   std::size_t share_bytes = flow.demand_bytes;

@@ -50,6 +50,12 @@ class WiredEndpoint final : public WiredNetwork {
   struct Socket {
     NodeId peer;
     WiredEndpoint* owner = nullptr;
+    // The other end. One allocation holds both.
+    Socket* peer_socket = nullptr;
+    // In the order of creation.
+    std::uint64_t serial_number = 0;
+    // It is in its owner's pending_sockets_.
+    bool is_pending = false;
     // The node has seen handle_connected().
     bool is_announced = false;
     bool is_closed = false;
@@ -59,13 +65,12 @@ class WiredEndpoint final : public WiredNetwork {
     std::size_t outgoing_bytes = 0;
     // How much of the first outgoing message the peer has read.
     std::size_t transferred_bytes = 0;
-
-    void close();
   };
+  using SocketPointer = std::shared_ptr<Socket>;
   struct Event {
     enum class Kind : std::uint8_t { kConnected, kMessage, kClosed };
     Kind kind;
-    std::shared_ptr<Socket> socket;
+    SocketPointer socket;
     Message message;
   };
 
@@ -75,11 +80,15 @@ class WiredEndpoint final : public WiredNetwork {
     std::size_t flow_count = 0;
   };
 
-  [[nodiscard]] Socket* find_announced_socket(NodeId peer) const;
+  [[nodiscard]] const SocketPointer* find_announced_socket(NodeId peer) const;
+  void mark_pending(const SocketPointer& socket);
+  void close_socket(const SocketPointer& socket);
   void close_socket(NodeId peer);
   void report_disconnection(Node& node, MonotonicTime now, NodeId peer);
 
-  std::map<NodeId, std::shared_ptr<Socket>> sockets_;
+  std::map<NodeId, SocketPointer> sockets_;
+  // Those that may have a message or a close to transfer. The fabric visits no others.
+  std::vector<SocketPointer> pending_sockets_;
   std::set<NodeId> dialed_peers_;
   // The dialed peers that have no socket, with the test bed time of the next attempt.
   std::map<NodeId, Duration> pending_dials_;
@@ -101,24 +110,23 @@ class WiredFabric {
   void exchange_messages(Duration now);
 
  private:
-  using SocketPointer = std::shared_ptr<WiredEndpoint::Socket>;
+  using SocketPointer = WiredEndpoint::SocketPointer;
 
   // One direction of a connection that has something to transfer.
   struct Flow {
-    WiredEndpoint::Socket* sender;
-    const SocketPointer* receiver;
+    const SocketPointer* sender;
     std::size_t demand_bytes;
   };
 
   void complete_dials(NodeId id, WiredEndpoint& dialer, Duration now);
-  void add_flow(WiredEndpoint::Socket& sender, const SocketPointer& receiver);
+  void add_flow(const SocketPointer& sender);
   void transfer_messages(const Flow& flow, Duration now);
 
   Duration delay_;
   // With their arrival times, in order.
   std::deque<std::pair<Duration, WiredEndpoint::Event>> delayed_events_;
   std::map<NodeId, WiredEndpoint> endpoints_;
-  std::vector<std::pair<SocketPointer, SocketPointer>> connections_;
+  std::uint64_t socket_count_ = 0;
   std::vector<Flow> flows_;
 };
 
