@@ -447,6 +447,26 @@ TEST_F(CheckerTest, FindsFootageThatIsNeverSavedDespiteSpareCapacity) {
   expect_violations({});
 }
 
+TEST_F(CheckerTest, SheddingExcusesUnsavedFootageOnlyOnTheSameRoute) {
+  remove_events(match_block("saved", 0, 6));
+  update_events(match_block("sent", 1, 20), {{"shed", true}});
+  const auto move_shedding_camera = [&](int old_gateway, int new_gateway) {
+    update_events({{"camera", 1}, {"gateway", old_gateway}}, {{"gateway", new_gateway}});
+  };
+  move_shedding_camera(0, 2);
+  expect_violations({{"never_saved", 1}});
+
+  move_shedding_camera(2, 0);
+  add_event("congested", 20s,
+            R"({"start_us": 19000000, "node": "relay:3", "radio": 0, "busy_ratio": 0.9, "cameras": [1]})"_json);
+  expect_violations({{"never_saved", 1}});
+  update_events({{"event", "congested"}}, {{"cameras", {0, 1}}});
+  expect_violations({});
+  update_events({{"event", "congested"}}, {{"cameras", {1}}});
+  add_fault(18s, "throttle_wired", "gateway:0");
+  expect_violations({});
+}
+
 TEST_F(CheckerTest, ACameraFaultExcusesOnlyTheFootageThatItCanLose) {
   remove_events(match_block("saved", 0, 4));
   for (const char* action : {"disk_full", "pause"}) {

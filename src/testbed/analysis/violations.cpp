@@ -6,6 +6,7 @@
 #include <limits>
 #include <unordered_set>
 
+#include "testbed/analysis/contention.h"
 #include "testbed/analysis/delivery.h"
 #include "testbed/analysis/exemptions.h"
 
@@ -54,15 +55,13 @@ std::vector<NoticeTimes> find_notice_times(const StreamHistory& stream, std::spa
   return times;
 }
 
-// Whether the camera's route and the archive had capacity to spare in `window`: no camera shed video, and all of this
-// one's was saved.
-bool has_spare_capacity(const History& history, const StreamHistory& stream, Period window) {
-  for (const auto& [camera_id, camera] : history.cameras) {
-    const auto is_shed = [&](const BlockHistory& block) {
-      return block.is_shed && window.contains(block.capture.time);
-    };
-    if (std::ranges::any_of(camera.main.captured, is_shed)) return false;
-  }
+// The period in which backfill must make progress.
+Period get_backfill_window(const History& history) {
+  return {history.drain_end - kSaveLimit - kBackfillStallLimit, history.drain_end - kSaveLimit};
+}
+
+// If so, the camera had a route, and the archive kept up.
+bool is_live_video_saved(const StreamHistory& stream, Period window) {
   Duration saved_duration{};
   for (const BlockHistory& block : stream.captured) {
     if (block.saved_time && *block.saved_time - block.capture.time <= kSaveLimit)
@@ -75,13 +74,14 @@ bool has_spare_capacity(const History& history, const StreamHistory& stream, Per
 class StreamChecker {
  public:
   StreamChecker(const History& history, CameraId camera_id, bool is_substream, const Exemptions& exemptions,
-                Violations& violations)
+                const std::set<CameraId>& contending_cameras, Violations& violations)
       : history_(history),
         camera_id_(camera_id),
         camera_(history.cameras.at(camera_id)),
         is_substream_(is_substream),
         stream_(is_substream ? camera_.substream : camera_.main),
         exemptions_(exemptions),
+        contending_cameras_(contending_cameras),
         violations_(violations) {}
 
   void check_all() {
@@ -342,9 +342,9 @@ class StreamChecker {
     }
   }
 
-  // Footage may wait for airtime, but not beyond the end of a run whose last seconds had some to spare.
+  // Footage may wait for airtime, but not beyond the end of a run in whose last seconds its route had some to spare.
   void check_backfill() {
-    const Period window{history_.drain_end - kSaveLimit - kBackfillStallLimit, history_.drain_end - kSaveLimit};
+    const Period window = get_backfill_window(history_);
     const auto is_backfilled = [&](const BlockHistory& block) {
       return block.saved_time >= window.start &&
              block.capture.time<window.start&& * block.saved_time - block.capture.time> kSaveLimit;
@@ -354,7 +354,7 @@ class StreamChecker {
              !exemptions_.may_be_lost_with_camera(camera_id_, block);
     });
     if (unsaved == stream_.captured.end() || std::ranges::any_of(stream_.captured, is_backfilled) ||
-        !has_spare_capacity(history_, stream_, window))
+        contending_cameras_.contains(camera_id_) || !is_live_video_saved(stream_, window))
       return;
     add(Violation::kNeverSaved, unsaved->capture.time, "block {} was never saved, although there was spare capacity",
         unsaved->number);
@@ -366,6 +366,7 @@ class StreamChecker {
   bool is_substream_;
   const StreamHistory& stream_;
   const Exemptions& exemptions_;
+  const std::set<CameraId>& contending_cameras_;
   Violations& violations_;
 };
 
@@ -401,9 +402,10 @@ bool is_nothing_saved(const History& history) {
 Violations find_violations(const History& history) {
   Violations violations;
   const Exemptions exemptions(history);
+  const std::set<CameraId> contending_cameras = find_contending_cameras(history, get_backfill_window(history));
   for (const auto& [camera_id, camera] : history.cameras) {
     for (const bool is_substream : {false, true}) {
-      StreamChecker(history, camera_id, is_substream, exemptions, violations).check_all();
+      StreamChecker(history, camera_id, is_substream, exemptions, contending_cameras, violations).check_all();
     }
   }
   if (is_nothing_saved(history)) {
