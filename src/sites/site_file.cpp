@@ -102,10 +102,37 @@ SiteTable read_site_table(const std::filesystem::path& path) {
   return table;
 }
 
+std::vector<std::pair<std::uint32_t, std::uint32_t>> parse_listed_links(const std::vector<SiteRow>& rows) {
+  std::multimap<std::string_view, std::uint32_t> indices_by_label;
+  for (std::uint32_t index = 0; index < rows.size(); ++index) {
+    if (has_radio(rows[index].site.id.role)) indices_by_label.emplace(rows[index].site.label, index);
+  }
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> links;
+  for (std::uint32_t index = 0; index < rows.size(); ++index) {
+    const auto& [site, record] = rows[index];
+    if (!has_radio(site.id.role) || !record.fields.contains("links")) continue;
+    std::vector<std::string> labels;
+    for (std::string& label : boost::split(labels, record.fields.at("links"), boost::is_any_of(",;|\n"))) {
+      boost::trim(label);
+      if (label.empty()) continue;
+      if (const std::size_t match_count = indices_by_label.count(label); match_count != 1) {
+        record.throw_error(
+            fmt::format(R"(links names "{}", which is the id of {} radio sites; expected 1)", label, match_count));
+      }
+      links.emplace_back(index, indices_by_label.find(label)->second);
+    }
+  }
+  return links;
+}
+
 SiteList read_site_file(const std::filesystem::path& path) {
   SiteList list;
-  for (SiteRow& row : read_site_table(path).rows) {
+  std::vector<SiteRow> rows = read_site_table(path).rows;
+  for (const auto& [from, to] : parse_listed_links(rows))
+    list.listed_links[rows[from].site.id].push_back(rows[to].site.id);
+  for (SiteRow& row : rows) {
     if (has_radio(row.site.id.role)) {
+      if (row.record.fields.contains("links")) list.listed_links.try_emplace(row.site.id);
       list.sites.push_back(std::move(row.site));
     } else {
       ++list.archive_count;

@@ -21,11 +21,16 @@ struct SiteTable {
 // Reads CSV or GeoJSON; docs/deployment.md describes both. Throws ConfigError, which names the line or the feature.
 SiteTable read_site_table(const std::filesystem::path& path);
 
+// Returns a pair of row indices for each entry of the `links` column, in file order. Throws ConfigError.
+std::vector<std::pair<std::uint32_t, std::uint32_t>> parse_listed_links(const std::vector<SiteRow>& rows);
+
 // The part of a site table that the test bed uses.
 struct SiteList {
-  // A site file gives no links, indexes each role in file order, and has positions that count from the south-west
-  // corner of the sites.
+  // They have no `neighbors`. A site file indexes each role in file order, and has positions that count from the
+  // south-west corner of the sites.
   std::vector<Site> sites;
+  // The sites that have a `links` cell. Each has those links, any that others list to it, and none by range.
+  std::map<NodeId, std::vector<NodeId>> listed_links;
   // Archive nodes have no radio, so only their number matters.
   std::uint32_t archive_count = 0;
 };

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "runtime/text_file.h"
+#include "support/temporary_directory.h"
 #include "testbed/model/node_configs.h"
 
 namespace ridgeline {
@@ -170,6 +172,25 @@ TEST(Topology, AssignsRadiosByBearingOrByChannel) {
     }
   }
   EXPECT_THAT(link_counts, testing::Each(testing::DoubleNear(link_counts[0], 0.05 * link_counts[0])));
+}
+
+TEST(Topology, ReplacesTheLinksInRangeByThoseThatASiteListNames) {
+  const TemporaryDirectory directory;
+  write_text_file(directory.get_path() / "sites.csv",
+                  "id,role,latitude,longitude,links\n"
+                  "G,gateway,44.5,4.00,\n"
+                  "A,archive,,,\n"
+                  "C,camera,44.5,4.20,Far\n"
+                  "Near,relay,44.5,4.01,\n"
+                  "Far,relay,44.5,4.02,Near; Far\n");
+  const Topology topology = build_topology(
+      parse_scenario("topology = {layout = 'file', sites_file = 'sites.csv'}", directory.get_path() / "scenario.toml"));
+  std::map<std::string, std::string> neighbors;
+  for (const Site& site : topology.sites) {
+    for (const std::uint32_t index : site.neighbors) neighbors[site.label] += topology.sites[index].label + " ";
+  }
+  EXPECT_EQ(neighbors, (decltype(neighbors){{"G", "Near "}, {"Near", "Far G "}, {"Far", "Near C "}, {"C", "Far "}}));
+  EXPECT_LE(topology.link_loss.max, 0.4);
 }
 
 }  // namespace

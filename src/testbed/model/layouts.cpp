@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "sites/projection.h"
 #include "sites/range_index.h"
@@ -42,11 +43,27 @@ class LinkFinder {
   RangeIndex range_index_;
 };
 
-void link_sites(const Scenario& scenario, std::vector<Site>& sites) {
+// With `listed_links`, `sites` must be sorted by ID.
+void link_sites(const Scenario& scenario, std::vector<Site>& sites,
+                const std::map<NodeId, std::vector<NodeId>>& listed_links = {}) {
+  const auto find_index = [&](NodeId id) { return std::ranges::lower_bound(sites, id, {}, &Site::id) - sites.begin(); };
+  std::vector<std::set<std::uint32_t>> listed_neighbors(sites.size());
+  for (const auto& [id, neighbors] : listed_links) {
+    for (const NodeId neighbor : neighbors) {
+      listed_neighbors[find_index(id)].insert(find_index(neighbor));
+      listed_neighbors[find_index(neighbor)].insert(find_index(id));
+    }
+  }
+  const auto has_list = [&](std::uint32_t index) { return listed_links.contains(sites[index].id); };
   const LinkFinder finder(scenario, sites);
   for (std::uint32_t index = 0; index < sites.size(); ++index) {
-    sites[index].neighbors = finder.find_linked_sites(sites[index].position);
-    std::erase(sites[index].neighbors, index);
+    std::set<std::uint32_t> neighbors = std::move(listed_neighbors[index]);
+    if (!has_list(index)) {
+      std::ranges::remove_copy_if(finder.find_linked_sites(sites[index].position),
+                                  std::inserter(neighbors, neighbors.end()), has_list);
+    }
+    neighbors.erase(index);
+    sites[index].neighbors.assign(neighbors.begin(), neighbors.end());
     if (sites[index].neighbors.size() <= kMaxNeighborCount) continue;
     scenario.throw_error("radio.range_km",
                          fmt::format("gives {} {} neighbors; the limit is {}", to_string(sites[index].id),
@@ -190,7 +207,7 @@ SiteList build_sites(const Scenario& scenario) {
     list.archive_count = settings.archive_count;
   }
   std::ranges::sort(list.sites, {}, &Site::id);
-  link_sites(scenario, list.sites);
+  link_sites(scenario, list.sites, list.listed_links);
   return list;
 }
 
