@@ -15,8 +15,8 @@ namespace {
 TEST(CampaignScenario, IsValidForEverySeedAndCoversEveryAction) {
   std::set<Action> actions;
   for (std::uint64_t seed = 1; seed <= 2000; ++seed) {
-    for (const std::string& text :
-         {generate_campaign_scenario(seed), generate_sparse_scenario(seed), generate_membership_scenario(seed)}) {
+    for (const std::string& text : {generate_campaign_scenario(seed), generate_sparse_scenario(seed),
+                                    generate_membership_scenario(seed), generate_radio_scenario(seed)}) {
       const Scenario scenario = parse_scenario(text);
       const Topology topology = build_topology(scenario);
       const FaultSchedule schedule(scenario, topology);

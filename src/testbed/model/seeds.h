@@ -19,6 +19,7 @@ enum class SeedStream : std::uint8_t {
   kCampaign,
   kSparseCampaign,
   kMembershipCampaign,
+  kRadioCampaign,
 };
 
 constexpr std::uint64_t derive_seed(std::uint64_t seed, SeedStream stream) {

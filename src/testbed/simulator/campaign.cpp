@@ -93,7 +93,7 @@ std::optional<std::string> run_campaign_scenario(const std::string& text,
 }
 
 std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::filesystem::path& output_directory) {
-  for (const auto generate_scenario : {generate_campaign_scenario, generate_sparse_scenario}) {
+  for (const auto generate_scenario : {generate_campaign_scenario, generate_sparse_scenario, generate_radio_scenario}) {
     if (auto failure = run_campaign_scenario(generate_scenario(seed), output_directory)) return failure;
   }
   return seed % 4 == 0 ? run_campaign_scenario(generate_membership_scenario(seed), output_directory) : std::nullopt;

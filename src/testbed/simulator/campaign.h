@@ -1,4 +1,4 @@
-// The fault campaign: each seed stands for two or three small random scenarios whose faults the five promises cover.
+// The fault campaign: each seed stands for three or four small random scenarios whose faults the five promises cover.
 #pragma once
 
 #include <filesystem>
@@ -18,6 +18,8 @@ std::string generate_campaign_scenario(std::uint64_t seed);
 std::string generate_sparse_scenario(std::uint64_t seed);
 // The same maps, whose archive gains or loses a node.
 std::string generate_membership_scenario(std::uint64_t seed);
+// The dense map with a rate per link, sectors or shared channels, and rain.
+std::string generate_radio_scenario(std::uint64_t seed);
 
 // Writes `text` to OUTPUT_DIRECTORY/scenario.toml and simulates it there, on the calling thread.
 // Returns what is wrong with the run, if anything. Throws what run_simulation() throws.

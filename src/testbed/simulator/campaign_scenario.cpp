@@ -24,7 +24,8 @@ class ScenarioGenerator {
   }
 
   void append_dense_scenario(std::uint64_t seed) {
-    append_map();
+    append_dense_topology();
+    append_fifo_radio();
     append_workload();
     for (int count = draw_integer(1, 4); count > 0; --count) append_mesh_fault();
     for (int count = choose({0, 0, 1, 2}); count > 0; --count) append_slow_cpu();
@@ -38,6 +39,21 @@ class ScenarioGenerator {
     append_wired_faults();
     for (int count = choose({0, 0, 1, 3}); count > 0; --count) append_partition();
     if (seed % 10 == 3) append_reboots_without_a_route();
+  }
+
+  // The dense map on radios with a MAC scheduler, and faults of the mesh.
+  void append_radio_scenario() {
+    append_dense_topology();
+    const bool has_link_rates = append_scheduled_radio();
+    append_workload();
+    for (int count = draw_integer(1, 4); count > 0; --count) append_mesh_fault();
+    if (has_link_rates && random_.draw_bernoulli(0.5)) {
+      append_transient_event("weather", "");
+      append("attenuation_db_km = {}\n", choose({1, 3, 10}));
+    }
+    if (random_.draw_bernoulli(0.25)) append_slow_cpu();
+    if (random_.draw_bernoulli(0.5)) append_camera_fault();
+    if (random_.draw_bernoulli(0.5)) append_gateway_fault();
   }
 
   void append_sparse_scenario() {
@@ -94,7 +110,7 @@ class ScenarioGenerator {
     return {random_.draw_uniform(0, width_km_), random_.draw_uniform(0, height_km_)};
   }
 
-  void append_map() {
+  void append_dense_topology() {
     width_km_ = draw_integer(8, 13);
     height_km_ = draw_integer(4, 6);
     camera_count_ = draw_integer(2, 5);
@@ -113,6 +129,30 @@ class ScenarioGenerator {
       const double ridge_km = random_.draw_uniform(4.5, width_km_ - 2);
       append("void = [{{polygon_km = [[{0:.1f}, -1], [{0:.1f}, {1:.1f}]]}}]\n", ridge_km, height_km_ * 0.6);
     }
+  }
+
+  // Returns whether links differ in rate.
+  bool append_scheduled_radio() {
+    const bool has_link_rates = random_.draw_bernoulli(0.8);
+    append("\n[radio]\nmac_scheduler = true\nlink_rates = {}\n", has_link_rates);
+    append("rate_mbit_s = {}\n", choose({130, 130, 300}));
+    if (random_.draw_bernoulli(0.25)) {
+      append("channels = 3\n");
+    } else {
+      append("relay_sectors = {}\n", choose({1, 1, 2, 4}));
+      append("gateway_sectors = {}\n", choose({1, 4, 64}));
+    }
+    append("half_duplex = {}\n", random_.draw_bernoulli(0.8));
+    append("{}\n", choose({"loss = [0.1, 0.1]\nburst_ms = [0.05, 0.05]", "loss = [0.05, 0.40]"}));
+    append("configured_rate_factor = {}\n", choose({1, 0}));
+    append("queue_frames = {}\n", choose({256, 1000}));
+    append("access_overhead_us = {}\n", choose({100, 200, 400}));
+    append("mac_retry_limit = {}\n", choose({2, 7, 7}));
+    append("hop_delay_ms = {}\n", choose({"2", "2", "[0.5, 3]", "[2.5, 7.5]"}));
+    return has_link_rates;
+  }
+
+  void append_fifo_radio() {
     const bool has_retries = random_.draw_bernoulli(0.9);
     append("\n[radio]\nloss = {}\n", has_retries ? "[0.05, 0.40]" : "[0.01, 0.03]");
     append("rate_mbit_s = {}\n", choose({5, 20, 60}));
@@ -395,6 +435,12 @@ std::string generate_campaign_scenario(std::uint64_t seed) {
 std::string generate_membership_scenario(std::uint64_t seed) {
   ScenarioGenerator generator(seed, SeedStream::kMembershipCampaign, to_seconds(kRecoveryDrain));
   generator.append_membership_scenario();
+  return generator.take_text();
+}
+
+std::string generate_radio_scenario(std::uint64_t seed) {
+  ScenarioGenerator generator(seed, SeedStream::kRadioCampaign, to_seconds(kRecoveryDrain));
+  generator.append_radio_scenario();
   return generator.take_text();
 }
 
