@@ -160,8 +160,10 @@ TEST(Cluster, GivesTheSameResultForAnyThreadCount) {
 
 TEST(Cluster, GivesTheSameResultWithLookaheadAsStepByStep) {
   for (const char* hop_delay_ms : {"0", "2", "2.5", "20"}) {
-    const std::string settings = std::string("radio.hop_delay_ms = ") + hop_delay_ms;
-    EXPECT_EQ(compute_digests(settings, 3), compute_digests(settings, 1, kStep)) << settings;
+    for (const char* keys : {"", ", mac_scheduler = true, half_duplex = true, link_rates = true, channels = 3"}) {
+      const std::string settings = fmt::format("radio = {{hop_delay_ms = {}{}}}", hop_delay_ms, keys);
+      EXPECT_EQ(compute_digests(settings, 3), compute_digests(settings, 1, kStep)) << settings;
+    }
   }
 }
 

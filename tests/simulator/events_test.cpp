@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "scenarios/scenario_run.h"
+#include "support/json_lines.h"
 
 namespace ridgeline {
 namespace {
@@ -108,6 +109,19 @@ TEST(Actions, SlowSourceDelaysOrDropsFramesAndTheSlowestOneCounts) {
     const double end_s = capture_s + line.at("duration_us").get<double>() / 1e6;
     EXPECT_NEAR(line.at("time_us").get<double>() / 1e6, 4 + (end_s - 3) / 1.5, 0.1);
   }
+}
+
+TEST(Simulation, StopsTheCamerasDuringASlowReadBack) {
+  const ScenarioRun run(
+      "duration_s = 20\ntopology = {layout = 'chain', hop_count = 2, camera_count = 2}\nviewers.count = 0\n" +
+      make_event("throttle_wired", "gateway:0", 24.9, "rate_mbit_s = 4"));
+  const auto read_last_time = [&](const char* file_name) {
+    return Duration(
+        read_json_lines(run.get_directory() / "history" / file_name).back().at("time_us").get<std::int64_t>());
+  };
+  EXPECT_GT(read_last_time("testbed.jsonl"), 55s);
+  EXPECT_LE(read_last_time("camera-0.jsonl"), 40s);
+  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
 }
 
 }  // namespace

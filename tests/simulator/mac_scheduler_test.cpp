@@ -26,13 +26,16 @@ class ScheduledChain final : private RadioEmulator::Sink {
         topology_(build_topology(scenario_)),
         scheduler_(scenario_, topology_) {
     for (const Site& site : topology_.sites) {
-      scheduler_.set_emulator(site.id, &emulators_.emplace_back(make_radio_spec(scenario_, topology_, site.id),
-                                                                BootId{1}, static_cast<Sink&>(*this)));
+      scheduler_.attach_emulator(0us, site.id,
+                                 emulators_.emplace_back(make_radio_spec(scenario_, topology_, site.id), BootId{1},
+                                                         static_cast<Sink&>(*this)));
+      emulators_.back().count_airtime_in(airtime_.emplace_back());
     }
   }
 
   void send_frames(NodeId sender, NodeId receiver, int frame_count = 1) {
-    for (int count = 0; count < frame_count; ++count) scheduler_.enqueue_frame(sender, receiver, Bytes(972));
+    for (int count = 0; count < frame_count; ++count)
+      scheduler_.enqueue_frame(0us, sender, get_emulator(sender).find_link(receiver), Bytes(972));
   }
 
   // Runs for a second, and returns the arrival times in whole milliseconds, ascending.
@@ -53,6 +56,7 @@ class ScheduledChain final : private RadioEmulator::Sink {
   Scenario scenario_;
   Topology topology_;
   MacScheduler scheduler_;
+  std::deque<std::array<RadioAirtime, 2>> airtime_;
   std::deque<RadioEmulator> emulators_;
   std::vector<int> arrivals_ms_;
 };
@@ -108,19 +112,20 @@ TEST(MacScheduler, BlocksASharedChannelInRangeOfBothEnds) {
 
 TEST(MacScheduler, LimitsEachRadiosQueue) {
   ScheduledChain chain("queue_frames = 2\nrelay_sectors = 2");
-  chain.send_frames(make_relay_id(0), make_relay_id(1), 2);
-  EXPECT_FALSE(chain.get_scheduler().enqueue_frame(make_relay_id(0), make_relay_id(1), Bytes(972)));
-  EXPECT_TRUE(chain.get_scheduler().enqueue_frame(make_relay_id(0), kCamera, Bytes(972)));
+  chain.send_frames(make_relay_id(0), make_relay_id(1), 3);
+  chain.send_frames(make_relay_id(0), kCamera);
   EXPECT_THAT(chain.collect_arrivals_ms(), ElementsAre(2, 2, 3));
+  EXPECT_EQ(chain.get_emulator(make_relay_id(0)).get_counters().frames_overflowed, 1);
 }
 
 TEST(MacScheduler, AppliesAThrottleAndDropsTheQueueOfANodeThatIsDown) {
   ScheduledChain chain("");
   chain.get_emulator(kCamera).set_throttle(0.1, 1s);
   chain.send_frames(kCamera, make_relay_id(0));
-  chain.send_frames(make_relay_id(4), kGateway);
-  chain.get_scheduler().set_emulator(make_relay_id(4), nullptr);
-  EXPECT_THAT(chain.collect_arrivals_ms(), ElementsAre(11));
+  chain.send_frames(make_relay_id(4), kGateway, 10);
+  chain.get_scheduler().run_step(0us);
+  chain.get_scheduler().detach_emulator(make_relay_id(4));
+  EXPECT_THAT(chain.collect_arrivals_ms(), ElementsAre(2, 3, 4, 11));
 }
 
 }  // namespace
