@@ -12,3 +12,5 @@ can exclude that. This bound did not hold at first: see bug 155.
 **Tests.** `SlowClientTest.LiveVideoIsNotContinuedAfterAPauseOfTheProcess`, which calls the new function.
 
 **Cost.** More system calls for frames over 16 kB, not measured. A player may have to reconnect after a gateway's pause.
+
+The reset no longer depends on who caused the delay; see bug 204.

@@ -151,9 +151,10 @@ Duration Playout::compute_substream_skew() const {
 }
 
 // For a piece of the substream: by then a keyframe of the main stream that precedes it has probably arrived.
-MonotonicTime Playout::compute_release_time(const Position& position) const {
+MonotonicTime Playout::compute_release_time(const Position& position, Duration margin) const {
   const auto& [piece, arrival_time] = get_piece(position);
-  const MonotonicTime limit = blocks_.substream.at(position.block).capture_time + kMaxDelayedAge;
+  const MonotonicTime limit =
+      blocks_.substream.at(position.block).capture_time + std::min(kMaxDelayedAge, kLiveDeadline - margin - 100ms);
   const Duration skew = compute_substream_skew();
   if (!blocks_.main.empty()) {
     // A main stream that arrives, but is further behind, would miss every keyframe.
@@ -186,8 +187,8 @@ std::optional<Playout::Position> Playout::find_restart(MonotonicTime now) const 
   return find_keyframe(StreamKind::kSubstream, output_end_time_ + kMaxDateSkew);
 }
 
-std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {
-  remove_expired(now);
+std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now, Duration margin) {
+  remove_expired(now + margin);
   release_time_ = kNever;
   std::optional<Position> next = advance_to_next_piece() ? position_ : find_restart(now);
   // The first piece after the main stream is not delayed, since the picture is frozen until then.
@@ -196,8 +197,8 @@ std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now) {
       if (!next || get_last_frame_time(get_piece(*next).piece) + compute_substream_skew() >
                        get_piece(*keyframe).piece.capture_time)
         next = keyframe;
-    } else if (next && now < compute_release_time(*next)) {
-      release_time_ = compute_release_time(*next);
+    } else if (next && now < compute_release_time(*next, margin)) {
+      release_time_ = compute_release_time(*next, margin);
       return std::nullopt;
     }
   }

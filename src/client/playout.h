@@ -42,8 +42,9 @@ class Playout : public ViewerClient::Listener {
   void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, Duration age) override;
 
   // Returns the main stream where it can, and otherwise a substream of the same codec. With kBest, the substream is
-  // delayed, so that the main stream can take over at a keyframe without repeating any time.
-  std::optional<Piece> take_piece(MonotonicTime now);
+  // delayed, so that the main stream can take over at a keyframe without repeating any time. `margin` is the time that
+  // the consumer needs to deliver a piece, by which blocks expire sooner.
+  std::optional<Piece> take_piece(MonotonicTime now, Duration margin = 0us);
   // When the piece that the last take_piece() has delayed is due; kNever if there is none.
   [[nodiscard]] MonotonicTime get_release_time() const { return release_time_; }
   // False if the substream's last keyframe had another codec than the main stream that plays or is awaited.
@@ -91,7 +92,7 @@ class Playout : public ViewerClient::Listener {
   [[nodiscard]] bool advance_to_next_piece();
   [[nodiscard]] const BufferedPiece& get_piece(const Position& position) const;
   [[nodiscard]] Duration compute_substream_skew() const;
-  [[nodiscard]] MonotonicTime compute_release_time(const Position& position) const;
+  [[nodiscard]] MonotonicTime compute_release_time(const Position& position, Duration margin) const;
   // The first keyframe block of `stream` that has not been returned and was captured at `earliest_time` or later.
   [[nodiscard]] std::optional<Position> find_keyframe(StreamKind stream, MonotonicTime earliest_time) const;
   [[nodiscard]] std::optional<Position> find_restart(MonotonicTime now) const;

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <poll.h>
 
 #include "gateway/http/live_queue.h"
 #include "http/server_fixture.h"
@@ -233,13 +234,26 @@ TEST_F(LiveTest, WatchCommandWritesVideoUntilThePlayerExits) {
   EXPECT_EQ(hash_pictures("live.ts"), slice(hash_pictures("source.mp4"), 0, 4));
 }
 
-TEST_F(LiveTest, StalledReaderSkipsToFreshVideo) {
+TEST_F(LiveTest, ReaderThatStallsInsideAFrameIsReset) {
   start_cluster();
-  const std::vector<Block> blocks = make_blocks(110, "320x240", kH264 + " -qp 5");
+  const std::vector<Block> blocks = make_blocks(10, "320x240", kH264 + " -qp 5");
   RawConnection connection(get_url(), /*receive_buffer_bytes=*/4096);
   connection.start_stream(kCameraPath + "/live.ts");
   ASSERT_TRUE(wait_for_viewer_count(1));
-  for (const Block& block : slice(blocks, 0, 30)) gateways[0]->inject_live_block(block);
+  gateways[0]->inject_live_block(blocks[0]);
+  ASSERT_TRUE(wait_for_viewer_count(0));
+  EXPECT_LT(connection.read_to_end().size(), parse_leading_keyframe(blocks[0].media).data.size());
+}
+
+TEST_F(LiveTest, StalledRecorderSkipsToFreshVideo) {
+  start_cluster();
+  const std::vector<Block> blocks = make_blocks(110, "320x240", kH264 + " -qp 5");
+  RawConnection connection(get_url(), /*receive_buffer_bytes=*/4096);
+  connection.start_stream(kCameraPath + "/live.ts?recording=true");
+  gateways[0]->inject_live_block(blocks[0]);
+  pollfd descriptor{.fd = connection.get_descriptor(), .events = POLLIN};
+  ASSERT_TRUE(wait_until([&] { return ::poll(&descriptor, 1, 0) > 0; }));
+  for (const Block& block : slice(blocks, 1, 30)) gateways[0]->inject_live_block(block);
   std::this_thread::sleep_for(kLiveDeadline + 200ms);
   for (const Block& block : slice(blocks, 30, 33)) gateways[0]->inject_live_block(block);
 

@@ -128,7 +128,8 @@ TEST_F(SlowClientTest, LiveVideoIsNotContinuedAfterAPauseOfTheProcess) {
   const Bytes video(100'000);
   MonotonicTime now;
   const std::function<MonotonicTime()> get_now = [&] { return now; };
-  std::future<void> result = start_task(write_live_video(*connection, video, now, now, get_now));
+  LiveWriter writer(*connection, get_now);
+  std::future<void> result = start_task(writer.write_video(video, now));
   ASSERT_TRUE(run_until([&] { return read_available() > 0; }));
   // The socket has only just sent bytes, as when a pause ends inside a slice.
   now += 1h;
@@ -145,7 +146,9 @@ TEST_F(SlowClientTest, APauseBetweenTheCheckAndTheWriteReleasesOldVideo) {
   MonotonicTime now;
   // The process is paused just after each reading of the clock.
   const std::function<MonotonicTime()> get_now = [&] { return std::exchange(now, now + 1h); };
-  std::future<void> result = start_task(write_live_video(*connection, video, now, now, get_now));
+  LiveWriter writer(*connection, get_now);
+  // One reading precedes the check.
+  std::future<void> result = start_task(writer.write_video(video, now + 1h));
   ASSERT_TRUE(run_until([&] {
     read_available();
     return is_done(result);
@@ -156,26 +159,43 @@ TEST_F(SlowClientTest, APauseBetweenTheCheckAndTheWriteReleasesOldVideo) {
   EXPECT_KNOWN_BUG(54, received_bytes == 0);
 }
 
-TEST_F(SlowClientTest, VideoThatTheSocketHasTakenInTimeArrivesAfterItsDeadline) {
+TEST_F(SlowClientTest, VideoThatTheSocketHasTakenInTimeDoesNotArriveAfterItsDeadline) {
   const Bytes video(16'000);
   MonotonicTime now;
-  const std::function<MonotonicTime()> get_now = [&] { return now; };
-  const std::future<void> result = start_task(write_live_video(*connection, video, now, now - 1900ms, get_now));
+  LiveWriter writer(*connection, [&] { return now; });
+  std::future<void> result = start_task(writer.write_video(video, now - 1800ms));
   ASSERT_TRUE(run_until([&] { return read_available() > 0; }));
   ASSERT_LT(received_bytes, video.size());
   now += 1500ms;
+  ASSERT_TRUE(run_until([&] { return is_done(result); }));
+  EXPECT_THROW(result.get(), boost::system::system_error);
   ASSERT_TRUE(
       run_until([&] { return read_available() >= video.size() || read_error == asio::error::connection_reset; }));
-  ASSERT_TRUE(run_until([&] { return is_done(result); }));
-  EXPECT_KNOWN_BUG(204, received_bytes < video.size());
+  EXPECT_LT(received_bytes, video.size());
 }
 
-TEST_F(SlowClientTest, LiveVideoIsContinuedAfterAPauseOfTheClient) {
+TEST_F(SlowClientTest, SlowDeliveryMakesLaterVideoExpireSooner) {
   const Bytes video(100'000);
   MonotonicTime now;
-  const std::function<MonotonicTime()> get_now = [&] { return now; };
-  std::future<void> result = start_task(write_live_video(*connection, video, now, now - 5s, get_now));
-  ASSERT_TRUE(run_until([&] { return connection->get_busy_duration() >= 300ms; }));
+  LiveWriter writer(*connection, [&] { return now; });
+  const Duration initial_margin = writer.get_margin();
+  std::future<void> result = start_task(writer.write_video(video, now));
+  ASSERT_TRUE(run_until([&] { return read_available() > 0; }));
+  now += 400ms;
+  ASSERT_TRUE(run_until([&] { return read_available() >= video.size() && is_done(result); }));
+  EXPECT_NO_THROW(result.get());
+  EXPECT_GE(writer.get_margin(), 600ms);
+  now += 10min;
+  EXPECT_LE(writer.get_margin(), initial_margin);
+}
+
+TEST_F(SlowClientTest, RecordedVideoIsContinuedAfterAPauseOfTheClient) {
+  const Bytes video(100'000);
+  MonotonicTime now;
+  LiveWriter writer(
+      *connection, [&] { return now; }, /*completes_late_frames=*/true);
+  std::future<void> result = start_task(writer.write_video(video, now - 5s));
+  ASSERT_TRUE(run_until([&] { return read_available() > 0; }));
   now += 300ms;
   ASSERT_TRUE(run_until([&] { return read_available() >= video.size() && is_done(result); }));
   EXPECT_NO_THROW(result.get());

@@ -10,8 +10,6 @@
 #include <boost/url/parse.hpp>
 #include <sstream>
 
-#include "gateway/http/tcp_progress.h"
-
 namespace ridgeline {
 namespace {
 
@@ -182,19 +180,11 @@ Task<> HttpConnection::end_stream() {
   if (request_.message.version() == kHttp11) co_await write_buffers(buffers);
 }
 
-Task<> HttpConnection::wait_until_drained() {
-  // With this threshold, the socket is writable only while it holds no unsent byte.
-  set_tcp_option(stream_, TCP_NOTSENT_LOWAT, 1);
-  start_timeout();
-  co_await stream_.next_layer().async_wait(ByteStream::Socket::wait_write, asio::use_awaitable);
-  stop_timeout();
-}
-
 Task<> HttpConnection::wait_until_acknowledged() {
   asio::steady_timer timer(get_executor());
   start_timeout();
   for (Duration interval = 1ms;; interval = std::min(2 * interval, kMaxAcknowledgementPollInterval)) {
-    const TcpProgress progress = read_tcp_progress(stream_.next_layer().native_handle());
+    const TcpProgress progress = read_progress();
     if (progress.is_acknowledged) break;
     if (progress.is_closed) throw boost::system::system_error(asio::error::connection_reset);
     co_await wait_for_timer(timer, interval);
@@ -202,14 +192,10 @@ Task<> HttpConnection::wait_until_acknowledged() {
   stop_timeout();
 }
 
-Duration HttpConnection::get_busy_duration() {
-  return read_tcp_progress(stream_.next_layer().native_handle()).busy_duration;
-}
-
 bool HttpConnection::is_overdue(std::chrono::steady_clock::time_point now) {
   // A host acknowledges a WebSocket's heartbeats even if its program has hung.
   if (deadline_ != std::chrono::steady_clock::time_point::max() && !is_websocket_) {
-    const std::uint64_t acknowledged_bytes = read_tcp_progress(stream_.next_layer().native_handle()).acknowledged_bytes;
+    const std::uint64_t acknowledged_bytes = read_progress().acknowledged_bytes;
     if (std::exchange(acknowledged_bytes_, acknowledged_bytes) < acknowledged_bytes) deadline_ = now + io_timeout_;
   }
   return now >= deadline_;
@@ -253,7 +239,7 @@ Task<> HttpConnection::close_gracefully() {
 void HttpConnection::abort() {
   boost::system::error_code ignored_error;
   // A reset can make the client's host discard what its program has not read yet.
-  if (!is_closing_ || !read_tcp_progress(stream_.next_layer().native_handle()).is_acknowledged) {
+  if (!is_closing_ || !read_progress().is_acknowledged) {
     stream_.next_layer().set_option(asio::socket_base::linger(true, 0), ignored_error);
   }
   stream_.close();

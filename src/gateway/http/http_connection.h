@@ -6,6 +6,7 @@
 
 #include "client/websocket/message_socket.h"
 #include "core/units.h"
+#include "gateway/http/tcp_progress.h"
 
 namespace ridgeline {
 
@@ -68,12 +69,9 @@ class HttpConnection {
   Task<> begin_stream(std::string_view content_type);
   Task<> write_chunk(ByteView bytes);
   Task<> end_stream();
-  // Returns once the kernel has transmitted everything written so far.
-  Task<> wait_until_drained();
   // Returns once the client's host has acknowledged everything written so far.
   Task<> wait_until_acknowledged();
-  // The total time for which written bytes have waited for the client.
-  [[nodiscard]] Duration get_busy_duration();
+  [[nodiscard]] TcpProgress read_progress() { return read_tcp_progress(stream_.next_layer().native_handle()); }
   // For a stream that has had nothing to write: throws if the client has gone.
   void check_client();
 

@@ -50,14 +50,15 @@ Task<> handle_live_ts(Exchange& exchange) {
   host.use_client([&](ViewerClient& client, MonotonicTime now) { client.subscribe(now, exchange.camera, options); });
   const std::unique_ptr<Muxer> muxer = make_muxer(Container::kMpegTs);
   Bytes output;
-  const std::function<MonotonicTime()> get_now = [&] { return exchange.server.get_now(); };
+  // A recorder shows nothing live, and a reset would end its recording.
+  LiveWriter writer(
+      connection, [&] { return exchange.server.get_now(); }, options.is_recording);
   audit_repeated_request(exchange, "watch", {{"camera", exchange.camera}});
   connection.limit_retransmissions();
   co_await connection.begin_stream(kMpegTsType);
   bool needs_substream = false;
   while (true) {
-    const MonotonicTime now = exchange.server.get_now();
-    const auto piece = playout.take_piece(now);
+    const auto piece = playout.take_piece(exchange.server.get_now(), writer.get_margin());
     if (playout.needs_substream() != needs_substream) {
       needs_substream = !needs_substream;
       host.use_client([&](ViewerClient& client, MonotonicTime time) {
@@ -67,10 +68,12 @@ Task<> handle_live_ts(Exchange& exchange) {
     if (piece) {
       output.clear();
       mux_live_piece(*muxer, *piece, output);
-      co_await write_live_video(connection, output, now, piece->capture_time, get_now);
+      co_await writer.write_video(output, piece->capture_time);
     } else {
       connection.check_client();
-      co_await playout.wait_for_input(std::min(playout.get_release_time(), now + kClientCheckInterval) - now);
+      const MonotonicTime now = exchange.server.get_now();
+      const MonotonicTime deadline = std::min({playout.get_release_time(), writer.poll(), now + kClientCheckInterval});
+      co_await playout.wait_for_input(deadline - now);
     }
   }
 }
