@@ -45,29 +45,6 @@ TEST(SharedRecordTest, EditAfterTheLossOfADiskReplacesNothing) {
   EXPECT_EQ(merge_values(earlier, later), (ordered_json{make_group("B"), make_group("A")}));
 }
 
-TEST(SharedRecordTest, CopyWhoseHistoryRelease050DroppedUndoesNoLaterEdit) {
-  ListWriter writer(1);
-  const SharedRecord earlier = writer.replace_items({}, {make_group("A"), make_group("B")}, 10);
-  const SharedRecord later = writer.replace_items(earlier, ordered_json::array({make_group("A", 1)}), 20);
-  const SharedRecord copy{.version = earlier.version, .value = earlier.value};
-  EXPECT_EQ(merge_records(copy, later).value().value, later.value);
-  const SharedRecord restored = merge_records(copy, earlier).value();
-  EXPECT_EQ(restored.version, earlier.version);
-  EXPECT_EQ(restored.seen_edits, earlier.seen_edits);
-
-  const SharedRecord released_edit{.version = 15, .value = ordered_json::array({make_group("C")}).dump()};
-  EXPECT_EQ(ordered_json::parse(merge_records(released_edit, later).value().value),
-            (ordered_json{make_group("A", 1), make_group("C")}));
-}
-
-TEST(SharedRecordTest, ListOfRelease050YieldsToTheSuccessorOfALaterOne) {
-  const SharedRecord earlier{.version = 10, .value = ordered_json{make_group("A"), make_group("B")}.dump()};
-  const SharedRecord later{.version = 20, .value = ordered_json::array({make_group("A")}).dump()};
-  const SharedRecord edited = ListWriter(1000).replace_items(later, ordered_json::array({make_group("A", 1)}), 30);
-  EXPECT_EQ(merge_records(earlier, edited).value().value, edited.value);
-  EXPECT_FALSE(merge_records(edited, earlier));
-}
-
 TEST(SharedRecordTest, GatewaysConvergeOnAllAdditionsAndRemovals) {
   for (unsigned seed = 0; seed < 100; ++seed) {
     std::mt19937 random(seed);
@@ -149,6 +126,13 @@ TEST(SharedRecordTest, ExpiredRecordDoesNotCirculateBetweenGateways) {
   // The clocks were wrong, and the user repeats the logout.
   first.put_record(key, {.expiry = UtcTime{10s}});
   EXPECT_TRUE(first.find_record(key));
+}
+
+TEST(SharedRecordTest, ExpiryNeedsNoMemoryOfEachKey) {
+  SharedRecords records({});
+  records.save_records(UtcTime{20s});
+  EXPECT_FALSE(records.put_record(make_ended_session_key("expired"), {.expiry = UtcTime{10s}}));
+  EXPECT_TRUE(records.put_record(make_ended_session_key("current"), {.expiry = UtcTime{30s}}));
 }
 
 // The gateway of 9fc46da wrote release_0.5.0/records.json. Never regenerate it.

@@ -36,7 +36,7 @@ Task<> store_gateway_state(ServerState& server) {
     const std::uint32_t floor = gateway.get_epoch_floor(now);
     return floor != 0 && server.records.put_record(kEpochFloorKey, {.version = floor});
   };
-  // A camera or a gateway of 0.5.0 reports a pin without a record.
+  // A camera recalls its pin after every gateway has lost the record.
   const auto put_pins = [&server](Gateway& gateway, MonotonicTime /*now*/) {
     bool has_changed = false;
     for (const PinReport& pin : gateway.list_pins())

@@ -9,13 +9,6 @@ namespace {
 
 using nlohmann::ordered_json;
 
-// Ends the value of each list that has a history. A gateway of 0.5.0 drops the history, but keeps the value.
-constexpr char kHistoryMarker = '\n';
-
-bool has_lost_history(const SharedRecord& record) {
-  return record.seen_edits.empty() && record.value.ends_with(kHistoryMarker);
-}
-
 bool is_newer(const SharedRecord& first, const SharedRecord& second) {
   return std::tie(first.version, first.value) > std::tie(second.version, second.value);
 }
@@ -29,19 +22,13 @@ bool has_seen_all(const SharedRecord& record, const SharedRecord& other) {
   return std::ranges::all_of(other.seen_edits, [&](EditId edit) { return has_seen(record, edit); });
 }
 
-// A list from 0.5.0 has no history. Every gateway derives the same one, with the version as the writer.
+// A list that 0.5.0 stored has no history. Every gateway derives the same one, with the version as the writer.
 SharedRecord add_history(SharedRecord record) {
   if (!record.seen_edits.empty() || record.value.empty()) return record;
   const std::size_t item_count = ordered_json::parse(record.value).size();
   for (std::size_t index = 0; index < item_count; ++index) record.item_ids.emplace_back(record.version, index);
   record.seen_edits[record.version] = item_count;
   return record;
-}
-
-// Whether `record` was edited from a list of 0.5.0 that had replaced `released`. Other writers are random numbers.
-bool is_derived_from_successor(const SharedRecord& record, const SharedRecord& released) {
-  const auto writer = record.seen_edits.upper_bound(released.version);
-  return released.seen_edits.empty() && writer != record.seen_edits.end() && writer->first < record.version;
 }
 
 SharedRecord merge_lists(const SharedRecord& newer, const SharedRecord& older) {
@@ -72,7 +59,7 @@ SharedRecord merge_lists(const SharedRecord& newer, const SharedRecord& older) {
     items.push_back(item);
     merged.item_ids.push_back(id);
   }
-  merged.value = items.dump() + kHistoryMarker;
+  merged.value = items.dump();
   return merged;
 }
 
@@ -86,7 +73,7 @@ SharedRecord ListWriter::replace_items(SharedRecord base, const ordered_json& it
       base_ids.emplace(item.dump(), base.item_ids.at(base_ids.size()));
   }
   SharedRecord record{.version = std::max(base.version + 1, min_version),
-                      .value = items.dump() + kHistoryMarker,
+                      .value = items.dump(),
                       .seen_edits = std::move(base.seen_edits)};
   for (const ordered_json& item : items) {
     const auto unchanged = base_ids.extract(item.dump());
@@ -99,9 +86,6 @@ SharedRecord ListWriter::replace_items(SharedRecord base, const ordered_json& it
 std::optional<SharedRecord> merge_records(const SharedRecord& stored, const SharedRecord& incoming) {
   if (incoming.seen_edits.empty() || incoming.seen_edits == stored.seen_edits)
     return is_newer(incoming, stored) ? std::optional(incoming) : std::nullopt;
-  // The gateway that wrote it still has the history, and merges it with any independent edit.
-  if (has_lost_history(stored)) return is_newer(stored, incoming) ? std::nullopt : std::optional(incoming);
-  if (is_derived_from_successor(incoming, stored)) return incoming;
   const SharedRecord own = add_history(stored);
   if (has_seen_all(own, incoming)) return std::nullopt;
   if (has_seen_all(incoming, own)) return incoming;

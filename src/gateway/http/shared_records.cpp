@@ -16,7 +16,7 @@ using nlohmann::json;
 
 constexpr int kFileVersion = 1;
 // A message is this version and type, and then one record as JSON. One without a record ends the whole table.
-// A proposal has its record under "proposal", so 0.5.0 drops it.
+// A proposal has its record under "proposal".
 constexpr std::array<std::uint8_t, 2> kMessagePrefix{1, 192};
 constexpr std::string_view kEndedSessionPrefix = "ended_session/";
 
@@ -140,7 +140,7 @@ bool SharedRecords::put_record(const std::string& key, const SharedRecord& recor
     records_[key] = *std::move(merged);
     ++change_count_;
     // Otherwise gateways would erase it and return it to each other without end.
-    if (expired_keys_.contains(key)) return false;
+    if (record.expiry && *record.expiry < expiry_limit_) return false;
   }
   // A peer's change is passed on too, since that peer may fail before it has told the others.
   for (const NodeId peer : peers_) send_(peer, message);
@@ -180,11 +180,9 @@ std::optional<SharedRecord> SharedRecords::find_record(const std::string& key) c
 
 void SharedRecords::save_records(UtcTime now) {
   std::unique_lock lock(mutex_);
-  std::erase_if(records_, [&](const auto& entry) {
-    const bool is_expired = entry.second.expiry && *entry.second.expiry < now;
-    if (is_expired) expired_keys_.insert(entry.first);
-    return is_expired;
-  });
+  // Without a confirmed time, `now` is the minimum.
+  if (now != UtcTime::min()) expiry_limit_ = now;
+  std::erase_if(records_, [&](const auto& entry) { return entry.second.expiry && *entry.second.expiry < now; });
   if (!has_unsaved_changes()) return;
   const std::map<std::string, SharedRecord> records = records_;
   const std::uint64_t change_count = change_count_;

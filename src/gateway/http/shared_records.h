@@ -29,7 +29,7 @@ class SharedRecords final : public PeerExtension {
   bool handle_peer_message(NodeId peer, const Message& message) override;
   void handle_archive_connected(NodeId archive) override;
   bool handle_archive_message(const Message& message) override;
-  // Merges `record` into the table. Returns false if that changes nothing, or if the record has expired before.
+  // Merges `record` into the table. Returns false if that changes nothing, or if the record has expired.
   bool put_record(const std::string& key, const SharedRecord& record);
   // Puts the list `record` if the table has `base_version`. Returns whether the table now has `record`.
   bool replace_record(const std::string& key, std::uint64_t base_version, const SharedRecord& record);
@@ -66,8 +66,8 @@ class SharedRecords final : public PeerExtension {
 
   mutable std::mutex mutex_;
   std::map<std::string, SharedRecord> records_;
-  // Of the records that have been erased since the start. One that returns is stored, in case the clock was wrong.
-  std::set<std::string> expired_keys_;
+  // Records that expire before it have been erased. One that returns is stored, in case the clock was wrong.
+  UtcTime expiry_limit_ = UtcTime::min();
   std::atomic<std::uint64_t> change_count_ = 0;
   std::atomic<std::uint64_t> saved_change_count_ = 0;
 };
