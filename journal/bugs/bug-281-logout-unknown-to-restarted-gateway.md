@@ -8,5 +8,12 @@
 - **Tests.** `SessionTest.GatewayThatReturnsAloneLearnsOfALogoutFromTheArchiveNodes` and `EndedSessionStoreTest.*`. The script got 401 with one of three archive nodes
   back from a restart, and 200 without the fix.
 - **Cost.** A new message and file. An archive node makes at most one more synced write a second, and keeps the 4,096 sessions that expire last.
-- **Open.** A gateway that reaches no node with the logout gets the same input whether or not the session has ended. Refusing every session there would end all dispatchers'
-  video during an outage. `SessionTest.GatewayThatReachesNoOtherNodeAcceptsASessionThatEndedDuringItsOutage` is the expected failure.
+- **A gateway that reaches no node with the logout** gets the same input whether or not the session has ended. `SessionVerifier` now
+  requires contact with all other gateways or most archive nodes. Without contact since its start, the gateway refuses earlier sessions with 503
+  `session_unverified`: it carries nobody's video yet, and a password login there works. The console offers the login form, and resumes the
+  session by itself once contact returns. A gateway that loses contact while it runs refuses them only an operator's requests, since
+  refusing all would end every dispatcher's video during a wired outage.
+- **Rejected.** Telling earlier sessions by their expiry, which a step of the clock would defeat. The gateway lists its own logins instead.
+- **Tests.** `SessionTest.GatewayThatStartsAloneAcceptsOnlyItsOwnLogins` and `SessionTest.GatewayThatIsCutOffLetsEarlierSessionsOnlyWatch`.
+- **Open.** An ended session can watch live video at a gateway that was cut off before the logout, until contact returns or the browser's
+  own request reaches that gateway. A logout that reached no archive node is unknown while its gateway is down.

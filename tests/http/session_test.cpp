@@ -3,7 +3,6 @@
 #include "gateway/http/credentials.h"
 #include "http/server_fixture.h"
 #include "runtime/text_file.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -78,7 +77,7 @@ TEST_F(SessionTest, GatewayThatReturnsAloneLearnsOfALogoutFromTheArchiveNodes) {
   EXPECT_TRUE(is_accepted(other_token, 0));
 }
 
-TEST_F(SessionTest, GatewayThatReachesNoOtherNodeAcceptsASessionThatEndedDuringItsOutage) {
+TEST_F(SessionTest, GatewayThatStartsAloneAcceptsOnlyItsOwnLogins) {
   start_cluster(2, 0);
   const std::string token = log_in();
   stop_first_gateway();
@@ -87,7 +86,25 @@ TEST_F(SessionTest, GatewayThatReachesNoOtherNodeAcceptsASessionThatEndedDuringI
   gateways[1].reset();
   start_first_gateway();
   ASSERT_TRUE(is_accepted(log_in(), 0));
-  EXPECT_KNOWN_BUG(281, !is_accepted(token, 0));
+  EXPECT_FALSE(is_accepted(token, 0));
+  EXPECT_EQ(parse_body(send_get(kCameraPath + "/live.ts", token))["error"], "session_unverified");
+}
+
+TEST_F(SessionTest, GatewayThatIsCutOffLetsEarlierSessionsOnlyWatch) {
+  config.directory.users[0].role = AccessRole::kOperator;
+  start_cluster(2, 3);
+  const std::string token = log_in();
+  const auto pin_camera = [&](const std::string& credential) {
+    return parse_body(send_request(http::verb::put, kCameraPath + "/pin", credential)).value("error", "");
+  };
+  gateways[1].reset();
+  archives[2].reset();
+  ASSERT_TRUE(wait_until([&] { return parse_body(send_get("/api/v1/status"))["archives"][0]["up"] == false; }));
+  EXPECT_EQ(pin_camera(token), "");
+  archives[1].reset();
+  EXPECT_TRUE(wait_until([&] { return pin_camera(token) == "session_unverified"; }));
+  EXPECT_EQ(send_get(kCameraPath, token).result_int(), 200);
+  EXPECT_EQ(pin_camera(log_in()), "");
 }
 
 TEST_F(SessionTest, LogoutAndGroupsSurviveTheRestartOfTheOnlyGateway) {

@@ -45,6 +45,27 @@ TEST_F(SteeringApiTest, OneOperatorHoldsTheCameraAndTheAuditLogSaysWho) {
                                      ["desk", "steer", "release", "applied"]])"));
 }
 
+TEST_F(SteeringApiTest, LogoutReleasesTheCamerasOfItsUserOnly) {
+  const std::string password_hash = hash_password("password");
+  config.directory.users = {{"ann", AccessRole::kOperator, password_hash},
+                            {"bob", AccessRole::kOperator, password_hash}};
+  start_gateways();
+  const auto log_in = [&](const char* name) -> std::string {
+    const Json body{{"name", name}, {"password", "password"}};
+    return parse_body(send_request(http::verb::post, "/api/v1/session", "", {}, body.dump()))["token"];
+  };
+  const std::string stop = R"({"action": "stop"})";
+  const std::string token = log_in("ann");
+  ASSERT_EQ(post_command(stop, token)["holder"], "ann");
+  send_request(http::verb::delete_, "/api/v1/session", log_in("bob"));
+  EXPECT_EQ(post_command(stop)["error"], "camera_held");
+  send_request(http::verb::delete_, "/api/v1/session", token);
+  // The release may still be on its way. These attempts end long before the lease would.
+  bool is_free = false;
+  for (int attempt = 0; attempt < 10 && !is_free; ++attempt) is_free = post_command(stop)["holder"] == "desk";
+  EXPECT_TRUE(is_free);
+}
+
 TEST_F(SteeringApiTest, ARequestThatIsRepeatedAtAnotherGatewayIsAppliedOnce) {
   start_gateways();
   Json removal{{"action", "remove_preset"}, {"preset", "Home"}, {"client", "a"}, {"sequence", 5}};

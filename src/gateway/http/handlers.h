@@ -107,6 +107,8 @@ Task<> handle_release_hold(Exchange& exchange);
 
 Task<> handle_steer(Exchange& exchange);
 Task<> handle_list_presets(Exchange& exchange);
+// Ends the leases of `operator_name`, without waiting for the cameras.
+Task<> release_cameras(ServerState& server, std::string operator_name);
 Json describe_steering(const SteeringState& state);
 
 Task<> handle_list_cameras(Exchange& exchange);

@@ -56,7 +56,7 @@ class Server final : public HttpServer {
     asio::co_spawn(acceptor_->get_executor(), monitor_load(state_, threads_.video.list_executors()), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), monitor_fleet(), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), retry_writes(), asio::detached);
-    asio::co_spawn(acceptor_->get_executor(), state_.follow_gateway_utc(), asio::detached);
+    asio::co_spawn(acceptor_->get_executor(), state_.follow_gateway(), asio::detached);
     for (IoThreads* threads : list_threads()) threads->start_threads();
   }
 

@@ -70,8 +70,11 @@ Task<> authorize_request(Exchange& exchange, AccessRole required_role) {
   const std::vector<std::string> credentials = list_credentials(exchange.connection.get_request());
   if (!credentials.empty()) exchange.credential = credentials.front();
   std::optional<Principal> principal = exchange.server.authenticate(exchange.credential);
-  if (principal && principal->is_session() && !exchange.server.records.is_caught_up()) {
+  using Verdict = SessionVerifier::Verdict;
+  Verdict verdict = Verdict::kVerified;
+  if (principal && principal->is_session()) {
     co_await exchange.server.wait_for_records();
+    verdict = co_await exchange.server.verify_session(exchange.credential);
     principal = exchange.server.authenticate(exchange.credential);
   }
   if (!principal) {
@@ -81,6 +84,10 @@ Task<> authorize_request(Exchange& exchange, AccessRole required_role) {
   if (principal->role < required_role) {
     throw HttpError(http::status::forbidden, "forbidden",
                     fmt::format("this request needs the {} role", to_string(required_role)));
+  }
+  if (verdict == Verdict::kUnknown || (verdict == Verdict::kCutOff && required_role > AccessRole::kViewer)) {
+    throw HttpError(http::status::service_unavailable, "session_unverified",
+                    "the gateway reaches too few other nodes to know whether this login has ended; log in again");
   }
   exchange.principal = principal;
 }

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kRecordTimeout = 2s;
 constexpr Duration kSaveTimeout = 20s;
 constexpr Duration kRecordPollInterval = 10ms;
-constexpr Duration kUtcPollInterval = 100ms;
+constexpr Duration kGatewayPollInterval = 100ms;
 // An ended session is remembered this long after its expiry, in case a gateway's clock is wrong.
 constexpr Duration kClockMargin = 7 * 24h;
 
@@ -32,16 +32,17 @@ void ServerState::reload(HttpDirectory entries) {
   tls_identity_ = std::move(tls_identity);
 }
 
-Task<> ServerState::follow_gateway_utc() {
-  const auto update_offset = [this](Gateway& source, MonotonicTime now) {
+Task<> ServerState::follow_gateway() {
+  const auto read_state = [this](Gateway& source, MonotonicTime now) {
     const std::optional<UtcTime> confirmed_utc = source.find_confirmed_utc(now);
     utc_offset_ = confirmed_utc.value_or(loop.get_clock().get_utc(now)).time_since_epoch() - now.time_since_epoch();
+    session_verifier.update_contact(source.get_health(now), records.is_caught_up());
     return confirmed_utc.has_value();
   };
   asio::steady_timer timer(co_await asio::this_coro::executor);
   while (true) {
-    is_utc_confirmed_ = co_await call_gateway(update_offset);
-    co_await wait_for_timer(timer, kUtcPollInterval);
+    is_utc_confirmed_ = co_await call_gateway(read_state);
+    co_await wait_for_timer(timer, kGatewayPollInterval);
   }
 }
 
@@ -63,6 +64,15 @@ Task<> ServerState::wait_for_records() const {
     asio::steady_timer timer(co_await asio::this_coro::executor);
     co_await wait_for_timer(timer, kRecordPollInterval);
   }
+}
+
+Task<SessionVerifier::Verdict> ServerState::verify_session(std::string token) const {
+  while (session_verifier.get_verdict(token) == SessionVerifier::Verdict::kUnknown &&
+         get_now() - start_time_ < kRecordTimeout) {
+    asio::steady_timer timer(co_await asio::this_coro::executor);
+    co_await wait_for_timer(timer, kRecordPollInterval);
+  }
+  co_return session_verifier.get_verdict(token);
 }
 
 Task<bool> ServerState::save_records() {

@@ -8,6 +8,7 @@
 #include "gateway/http/fleet_monitor.h"
 #include "gateway/http/io_threads.h"
 #include "gateway/http/login_limiter.h"
+#include "gateway/http/session_verifier.h"
 #include "gateway/http/shared_records.h"
 #include "gateway/http/shared_response.h"
 #include "gateway/http/slot_pool.h"
@@ -53,8 +54,8 @@ class ServerState {
   [[nodiscard]] MonotonicTime get_now() const { return loop.get_now(); }
   // The time that dates footage, which is the majority's. Until that is confirmed, this host's.
   [[nodiscard]] UtcTime get_utc() const { return UtcTime{get_now().time_since_epoch() + utc_offset_.load()}; }
-  // Keeps get_utc() current. Never returns.
-  Task<> follow_gateway_utc();
+  // Keeps get_utc() and session_verifier current. Never returns.
+  Task<> follow_gateway();
 
   // Runs function(gateway, now) on the protocol thread.
   template <typename Function>
@@ -69,6 +70,8 @@ class ServerState {
   Task<> end_session(std::string token, UtcTime expiry);
   // After a start, waits until the peers have sent the records that changed meanwhile, or are taken to be down.
   Task<> wait_for_records() const;
+  // After a start, waits as long for a verdict other than kUnknown.
+  Task<SessionVerifier::Verdict> verify_session(std::string token) const;
   // Returns true once the records are on disk, or false if the disk fails or hangs.
   Task<bool> save_records();
 
@@ -80,6 +83,7 @@ class ServerState {
   ServerCounters counters;
   LoginLimiter login_limiter{config.limits.max_failed_logins_per_minute};
   SharedRecords records{config.data_directory};
+  SessionVerifier session_verifier;
   ListWriter list_writer{static_cast<std::uint64_t>(draw_boot_id())};
   AuditLog audit_log{config.data_directory};
   FleetMonitor fleet_monitor;

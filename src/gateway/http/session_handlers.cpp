@@ -61,6 +61,7 @@ Task<> handle_login(Exchange& exchange) {
   const UtcTime now = server.get_utc();
   exchange.credential = exchange.directory->make_session_token(name, now + server.config.limits.session_lifetime);
   exchange.principal = exchange.directory->authenticate(exchange.credential, now);
+  server.session_verifier.record_login(exchange.credential);
   audit_request(exchange, "login");
   set_session_cookie(exchange, server.config.limits.session_lifetime);
   co_await handle_get_session(exchange);
@@ -91,6 +92,8 @@ Task<> handle_logout(Exchange& exchange) {
     if (!is_repeat) audit_request(exchange, "logout");
     // The connection of a principal that has lost its credentials is closed.
     exchange.principal.reset();
+    if (!is_repeat && principal->role == AccessRole::kOperator)
+      co_await release_cameras(exchange.server, principal->name);
   }
   if (has_session) co_await confirm_records(exchange.server);
   const Json body = Json::object();

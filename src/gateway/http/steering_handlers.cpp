@@ -172,6 +172,19 @@ Task<> handle_steer(Exchange& exchange) {
   co_await exchange.connection.send_json(state);
 }
 
+Task<> release_cameras(ServerState& server, std::string operator_name) {
+  const SteeringCommand command = parse_command(operator_name, {{"action", "release"}});
+  const auto submit_commands = [&loop = server.loop, command](Gateway& gateway, MonotonicTime now) {
+    for (const CameraSnapshot& camera : gateway.get_cameras(now)) {
+      if (camera.steering && camera.steering->holder == command.operator_name)
+        gateway.get_steering().submit_command(now, camera.camera, command, [](const SteeringReply& /*reply*/) {});
+    }
+    loop.request_poll();
+    return true;
+  };
+  co_await server.call_gateway(submit_commands);
+}
+
 // Each page comes from a new listing in the camera. Pages overlap by one name, which shows whether the list has
 // shifted.
 Task<> handle_list_presets(Exchange& exchange) {

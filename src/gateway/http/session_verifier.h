@@ -1,0 +1,53 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "gateway/snapshots.h"
+
+namespace ridgeline {
+
+// Tells whether this gateway would know of a session's logout. Thread-safe.
+class SessionVerifier {
+ public:
+  enum class Verdict : std::uint8_t {
+    kVerified,
+    // The gateway has lost contact while it ran. Its viewers keep their video.
+    kCutOff,
+    // The gateway has had no contact since its start.
+    kUnknown,
+  };
+
+  // Each gateway has every logout, and so has each archive node, which sends them before any other message.
+  void update_contact(const HealthSnapshot& health, bool has_peer_records) {
+    const auto archive_count = std::ranges::count_if(health.archives, &WiredNodeSnapshot::is_up);
+    const bool has_contact = (has_peer_records && std::ranges::all_of(health.peers, &WiredNodeSnapshot::is_up)) ||
+                             2 * archive_count > std::ssize(health.archives);
+    const std::scoped_lock lock(mutex_);
+    if (has_contact) local_tokens_.clear();
+    if (has_contact || verdict_ == Verdict::kVerified) verdict_ = has_contact ? Verdict::kVerified : Verdict::kCutOff;
+  }
+
+  void record_login(const std::string& token) {
+    const std::scoped_lock lock(mutex_);
+    if (verdict_ == Verdict::kVerified) return;
+    if (local_tokens_.size() == kMaxLocalTokenCount) local_tokens_.erase(local_tokens_.begin());
+    local_tokens_.insert(token);
+  }
+
+  [[nodiscard]] Verdict get_verdict(const std::string& token) const {
+    const std::scoped_lock lock(mutex_);
+    return local_tokens_.contains(token) ? Verdict::kVerified : verdict_;
+  }
+
+ private:
+  static constexpr std::size_t kMaxLocalTokenCount = 10'000;
+
+  mutable std::mutex mutex_;
+  Verdict verdict_ = Verdict::kUnknown;
+  // Of the logins here since the last contact.
+  std::set<std::string> local_tokens_;
+};
+
+}  // namespace ridgeline
