@@ -33,3 +33,11 @@ Ending both would stop the colleague's video during an outage.
 
 **Cost.** The stored Low bandwidth choice is reset once. A session's token is in `localStorage` until the logout; the
 origin's scripts could already read it from `/api/v1/session`.
+
+**A closed window at another port** kept its login: its token was in that origin's `localStorage`, and the other port's login had
+replaced the cookie. The tokens of a host's sessions are now one cookie, and a logout revokes all of them. Those that no gateway has confirmed
+are retried at the next page load. Scripts at the host's other ports can read that cookie; their servers already received the
+HttpOnly one. An API token is long-lived, so only half of it is a cookie, and a logout at any port deletes that half.
+
+**One login for all hosts** would not end the open case. Its test uses an API token, which no revocation ends, and two sites can link their
+logins only through the same pop-up window.

@@ -6,6 +6,7 @@ import "./styles/camera.css";
 import "./styles/map.css";
 import "./styles/phone.css";
 import { render } from "preact";
+import { watchBearingExpiry } from "./app/bearing_set";
 import { guardDoubleClicks } from "./app/double_click";
 import { RELAY_HASH, serveLogoutRelay } from "./app/logout";
 import { startNavigation } from "./app/navigation";
@@ -20,6 +21,7 @@ if (location.hash === RELAY_HASH && opener) {
   addEventListener("hashchange", () => location.hash.startsWith("#token=") && void restoreSession());
   void restoreSession();
   watchLogouts();
+  watchBearingExpiry();
   guardDoubleClicks();
   startNavigation();
   render(<App />, document.body);

@@ -56,7 +56,6 @@ export interface Site {
   /** Only of a steerable camera, in Backend.sites. */
   tilt_deg?: number;
   field_of_view_deg: number | null;
-  /** A gateway of 0.7.0 or earlier omits it. */
   steerable?: boolean;
   /** Earlier pictures were taken from another position, or in another direction. */
   realigned_at?: string | null;
@@ -118,7 +117,9 @@ type Spans = { begin: string; end: string }[];
 export interface TimelineReply {
   spans: Spans;
   unavailable: Spans;
-  /** A gateway of 0.7.0 or earlier sends neither. */
+  /** Footage with too many holes to list. If `complete`, these are also all of `unavailable`. */
+  partial?: Spans;
+  complete?: boolean;
   estimated_dates?: Spans;
   unchecked_dates?: Spans;
 }
@@ -142,13 +143,19 @@ export interface RequestOptions {
   /** Without one, the browser presents its session cookie. */
   token?: string;
   credentials?: "omit";
+  /** The request outlives the page. */
+  keepalive?: boolean;
   /** Replaces the default timeout. */
   signal?: AbortSignal;
 }
 
+function throwUnreachable(): never {
+  throw new ApiError("unreachable", "the gateway does not answer");
+}
+
 /** Throws ApiError unless the status is 2xx. */
 export async function sendRequest(url: string, options: RequestOptions = {}): Promise<Response> {
-  const { method, body, token, credentials, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS) } = options;
+  const { method, body, token, credentials, keepalive, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS) } = options;
   const response = await fetch(url, {
     method,
     credentials,
@@ -156,9 +163,8 @@ export async function sendRequest(url: string, options: RequestOptions = {}): Pr
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     cache: "no-store",
     signal,
-  }).catch(() => {
-    throw new ApiError("unreachable", "the gateway does not answer");
-  });
+    keepalive,
+  }).catch(throwUnreachable);
   if (response.ok) return response;
   const fallback = { error: "internal_error", message: `HTTP status ${response.status}` };
   const { error, message } = (await response.json().catch(() => fallback)) as typeof fallback;
@@ -166,7 +172,7 @@ export async function sendRequest(url: string, options: RequestOptions = {}): Pr
 }
 
 export async function requestJson<T>(url: string, options?: RequestOptions): Promise<T> {
-  return (await (await sendRequest(url, options)).json()) as T;
+  return (await (await sendRequest(url, options)).json().catch(throwUnreachable)) as T;
 }
 
 export function describeError(error: unknown): string {

@@ -1,6 +1,7 @@
 import { batch, computed, signal } from "@preact/signals";
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
+import { listNodeProblems } from "../map/fleet";
 import { getNowMs } from "../stream/clock";
 import { ViewerClient } from "../stream/viewer_client";
 import { ThumbnailPoller } from "../video/thumbnail_poller";
@@ -17,7 +18,7 @@ import {
   type Site,
 } from "./api";
 import { GroupStore } from "./groups";
-import { endSession, listOrigins, session } from "./session";
+import { endSession, listOrigins, session, suspendSession } from "./session";
 
 const CONNECTION_POLL_INTERVAL_MS = 100;
 const STATUS_INTERVAL_MS = 2000;
@@ -67,6 +68,9 @@ export class Backend {
     return indexByNode(relays.map((relay) => ({ ...relay, age_ms: Math.max(0, relay.age_ms + offsetMs) })));
   });
   readonly nodes = signal<ReadonlyMap<string, FleetNode>>(new Map());
+  readonly nodeProblems = computed(() =>
+    listNodeProblems(this.nodes.value, this.cameras.value ?? [], this.relays.value),
+  );
   readonly status = signal<GatewayStatus | null>(null);
   /** The origin of the gateway in use, or of the last one. */
   readonly origin = signal(location.origin);
@@ -134,12 +138,18 @@ export class Backend {
     return `${this.origin.peek()}/api/v1/${path}`;
   }
 
-  async callApi<T>(path: string, options?: RequestOptions): Promise<T> {
+  /** A read fails at a failover, since a gateway that has been paused or cut off replies with an outdated state. */
+  async callApi<T>(path: string, options: RequestOptions = {}): Promise<T> {
+    const controller = new AbortController();
+    const unsubscribe = options.method ? undefined : this.abortOnFailover(controller);
+    const signal = AbortSignal.any([controller.signal, options.signal ?? AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
     try {
-      return await requestJson<T>(this.makeUrl(path), { ...options, token: this.session.token });
+      return await requestJson<T>(this.makeUrl(path), { ...options, signal, token: this.session.token });
     } catch (error) {
       if (hasErrorCode(error, "unauthorized")) this.reportSessionEnd();
       throw error;
+    } finally {
+      unsubscribe?.();
     }
   }
 
@@ -224,9 +234,11 @@ export class Backend {
     const results = await Promise.allSettled(
       listOrigins(this.session.gateways).map((origin) => requestJson(`${origin}/api/v1/session`, options)),
     );
-    const isAccepted = results.some(({ status }) => status === "fulfilled");
-    const isRefused = results.some((result) => "reason" in result && hasErrorCode(result.reason, "unauthorized"));
-    if (isRefused && !isAccepted) this.reportSessionEnd();
+    if (results.some(({ status }) => status === "fulfilled")) return;
+    const errors = results.map((result): unknown => "reason" in result && result.reason);
+    const unverified = errors.find((error) => hasErrorCode(error, "session_unverified"));
+    if (errors.some((error) => hasErrorCode(error, "unauthorized"))) this.reportSessionEnd();
+    else if (unverified && session.peek() === this.session) suspendSession(unverified, this.session.token);
   }
 
   private reportSessionEnd(): void {

@@ -3,7 +3,7 @@
 import { steeredCamera } from "../steering/commands";
 import { hasErrorCode } from "./api";
 import type { Backend } from "./backend";
-import { hasRecentBearing, isBearingMode } from "./bearing_set";
+import { bearings, isBearingMode } from "./bearing_set";
 import { isDownloading } from "./download";
 import { hasSessionCookie, pageGateways, requestGateways, session } from "./session";
 
@@ -47,7 +47,7 @@ export function watchGatewayList(backend: Backend): () => void {
   return backend.startPolling(POLL_INTERVAL_MS, async () => {
     const origin = backend.origin.peek();
     const isOutdated = await isPageOutdated(origin, pageGateways.peek() ?? backend.session.gateways);
-    const isLocating = isBearingMode.peek() && hasRecentBearing();
+    const isLocating = isBearingMode.peek() && bearings.peek().length > 0;
     if (isOutdated && !isUserBusy() && !isLocating && session.peek() === backend.session) {
       reloadPage(origin, backend.session.token);
     }

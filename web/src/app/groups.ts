@@ -1,7 +1,6 @@
 import { signal } from "@preact/signals";
 import { ApiError, type Group } from "./api";
 import type { Backend } from "./backend";
-import { parseCameraIds } from "./route";
 
 const MAX_ATTEMPT_COUNT = 5;
 
@@ -30,7 +29,6 @@ export class GroupStore {
 
   async load(): Promise<void> {
     this.accept(await this.backend.callApi<GroupList>("groups"));
-    await this.uploadLocalGroups();
   }
 
   /** Applies `change` to the gateway's current list, so that it keeps what another window has saved. */
@@ -52,15 +50,5 @@ export class GroupStore {
     if (version < this.version) return;
     this.version = version;
     this.list.value = groups;
-  }
-
-  /** Version 0.4.0 stored groups in the browser, as URL parameters: NAME=ID,ID. */
-  private async uploadLocalGroups(): Promise<void> {
-    const key = `ridgeline.groups.${this.backend.session.name}`;
-    const text = localStorage.getItem(key);
-    if (!text) return;
-    const local = [...new URLSearchParams(text)].map(([name, ids]) => ({ name, cameras: parseCameraIds(ids) }));
-    await this.update((groups) => local.reduce((merged, group) => insertGroup(merged, group), groups));
-    localStorage.removeItem(key);
   }
 }

@@ -2,7 +2,7 @@
 import { LOGOUT_SCOPE } from "./service_worker_client";
 
 /** These are cookies, because all ports of a host share them, as they share the session cookie. */
-export type HostValueName = "ridgeline_logout_id" | "ridgeline_stale_cookie";
+export type HostValueName = `ridgeline_${string}`;
 
 /** The longest that browsers accept. */
 const COOKIE_LIFETIME_S = 400 * 86_400;
@@ -10,16 +10,21 @@ const RELAY_TIMEOUT_MS = 10_000;
 export const RELAY_HASH = "#logout";
 
 export function getHostValue(name: HostValueName): string {
-  return new RegExp(`(?:^|; )${name}=([^;]*)`).exec(document.cookie)?.[1] ?? "";
+  return decodeURIComponent(new RegExp(`(?:^|; )${name}=([^;]*)`).exec(document.cookie)?.[1] ?? "");
+}
+
+export function listHostValueNames(prefix: HostValueName): HostValueName[] {
+  return (document.cookie.match(new RegExp(`(?<=^|; )${prefix}[^=]*`, "g")) ?? []) as HostValueName[];
 }
 
 /** An empty `value` removes the cookie. */
 export function setHostValue(name: HostValueName, value: string): void {
-  document.cookie = `${name}=${value}; Max-Age=${value ? COOKIE_LIFETIME_S : 0}; Path=/; SameSite=Strict`;
+  const attributes = `Max-Age=${value ? COOKIE_LIFETIME_S : 0}; Path=/; SameSite=Strict`;
+  document.cookie = `${name}=${encodeURIComponent(value)}; ${attributes}${location.protocol === "https:" ? "; Secure" : ""}`;
 }
 
 /** Resolves to whether the page at `origin` has confirmed the logout. */
-function requestLogout(popup: Window, origin: string, onSessionToken: (token: string) => void): Promise<boolean> {
+function requestLogout(popup: Window, origin: string, onSessionTokens: (tokens: string[]) => void): Promise<boolean> {
   return new Promise((resolve) => {
     const finish = (isConfirmed: boolean): void => {
       removeEventListener("message", handleMessage);
@@ -31,8 +36,7 @@ function requestLogout(popup: Window, origin: string, onSessionToken: (token: st
         popup.postMessage("log_out", origin);
         return;
       }
-      const { sessionToken } = event.data as { sessionToken?: string | null };
-      if (sessionToken) onSessionToken(sessionToken);
+      onSessionTokens((event.data as { sessionTokens?: string[] }).sessionTokens ?? []);
       finish(true);
     };
     addEventListener("message", handleMessage);
@@ -44,28 +48,28 @@ function requestLogout(popup: Window, origin: string, onSessionToken: (token: st
 /**
  * Logs out at the `origins` on other hosts, and returns those that did not confirm it. Only a top-level window reaches
  * another site's cookies and storage, so call this during a click, which may open one. A host's page passes on its
- * session's token, since its own gateway may be unreachable.
+ * sessions' tokens, since its own gateway may be unreachable.
  */
-export async function relayLogout(origins: string[], onSessionToken: (token: string) => void): Promise<string[]> {
+export async function relayLogout(origins: string[], onSessionTokens: (tokens: string[]) => void): Promise<string[]> {
   let pending = origins.filter((origin) => new URL(origin).hostname !== location.hostname);
   const popup = pending.length > 0 ? open("", "_blank", "popup,width=320,height=120") : null;
   if (!popup) return pending;
   for (const origin of [...pending]) {
-    if (!pending.includes(origin) || !(await requestLogout(popup, origin, onSessionToken))) continue;
+    if (!pending.includes(origin) || !(await requestLogout(popup, origin, onSessionTokens))) continue;
     pending = pending.filter((other) => new URL(other).hostname !== new URL(origin).hostname);
   }
   popup.close();
   return pending;
 }
 
-/** Runs in the window that relayLogout() opens. `logOut` resolves to the token of the session, if any. */
+/** Runs in the window that relayLogout() opens. `logOut` resolves to the tokens of the sessions. */
 export function serveLogoutRelay(
   isGateway: (origin: string) => Promise<boolean>,
-  logOut: () => Promise<string | null>,
+  logOut: () => Promise<string[]>,
 ): void {
   const parentWindow = opener as Window | null;
   const handleRequest = async (origin: string): Promise<void> => {
-    if (await isGateway(origin)) parentWindow?.postMessage({ sessionToken: await logOut() }, origin);
+    if (await isGateway(origin)) parentWindow?.postMessage({ sessionTokens: await logOut() }, origin);
   };
   addEventListener("message", ({ origin, data }) => data === "log_out" && void handleRequest(origin));
   parentWindow?.postMessage("ready", "*");

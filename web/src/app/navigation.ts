@@ -31,10 +31,14 @@ function readAddress(isNewSession = false): void {
   const isReload = isNewSession && history.state === userName.peek();
   writeAddress(isForeign ? "#/wall" : undefined);
   const next = parseRoute(location.hash);
+  const previous = route.peek();
+  const restorePosition = (): void => {
+    if (previous.view === "map" && previous.bearings) navigateTo({ view: "map", bearings: bearings.peek() });
+  };
   batch(() => {
     route.value = next;
     ++navigationCount.value;
-    if (next.view === "map") handleMapRoute(next);
+    if (next.view === "map") handleMapRoute(next, restorePosition);
     if (next.view === "map" || next.view === "overview") parentRoute.value = next;
     if (next.view !== "wall") return;
     parentRoute.value = { view: "wall" };

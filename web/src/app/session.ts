@@ -1,25 +1,37 @@
 import { computed, type Signal, signal } from "@preact/signals";
-import { ApiError, describeError, type RequestOptions, requestJson, sendRequest, type Session } from "./api";
+import {
+  ApiError,
+  describeError,
+  hasErrorCode,
+  type RequestOptions,
+  requestJson,
+  sendRequest,
+  type Session,
+} from "./api";
+import {
+  endingSessions,
+  getLogoutId,
+  loadApiToken,
+  openSessions,
+  recordLogout,
+  removeApiToken,
+  storeApiToken,
+} from "./credentials";
 import { getHostValue, relayLogout, setHostValue } from "./logout";
 import { installWorkers } from "./service_worker_client";
 
 const SESSION_PATH = "/api/v1/session";
-/** Holds a token that was typed or in the address. A password login lives in an HttpOnly cookie. */
-const TOKEN_KEY = "ridgeline.token";
-/** The value of LOGOUT_KEY when the token was stored. */
-const TOKEN_LOGOUT_KEY = "ridgeline.token_logout_id";
 /** Present while the cookie must not be used. Only its own gateway can clear or replace it, and that may be down. */
 const STALE_COOKIE_KEY = "ridgeline_stale_cookie";
-/** Changes at each logout, which tells the other windows. */
-const LOGOUT_KEY = "ridgeline_logout_id";
-/** The token of the latest password login, only to revoke it while the gateway that can read the cookie is down. */
-const SESSION_TOKEN_KEY = "ridgeline.session_token";
 const PENDING_LOGOUTS_KEY = "ridgeline.pending_logouts";
 const GATEWAYS_KEY = "ridgeline.gateways";
 const LOGOUT_POLL_INTERVAL_MS = 200;
 const LOGOUT_RETRY_INTERVAL_MS = 2000;
 /** The window that requested the logout revokes the session anyway. */
 const RELAYED_REVOCATION_TIMEOUT_MS = 2000;
+/** How long a logout waits for the requests that need the session. */
+const CLEANUP_TIMEOUT_MS = 2000;
+const VERIFICATION_INTERVAL_MS = 2000;
 /** A gateway that has not answered a login by then may hang, so the next one is tried beside it. */
 const NEXT_GATEWAY_DELAY_MS = 2000;
 
@@ -35,8 +47,10 @@ export const pendingLogoutOrigins = signal(loadList(PENDING_LOGOUTS_KEY));
 pendingLogoutOrigins.subscribe((origins) => localStorage.setItem(PENDING_LOGOUTS_KEY, origins.join(" ")));
 /** Those that the page's Content-Security-Policy allows; null if unknown. */
 export const pageGateways = signal<string[] | null>(null);
-/** The value of LOGOUT_KEY when the session started. */
+/** getLogoutId() when the session started. */
 let sessionLogoutId = "";
+/** Requests to make before a logout revokes the session. */
+export const logoutCleanups = new Set<() => Promise<unknown>>();
 
 /** Returns a signal that outlives a view, but that the next user does not inherit. */
 export function createUserSignal<T>(initialValue: T): Signal<T> {
@@ -48,7 +62,8 @@ export function createUserSignal<T>(initialValue: T): Signal<T> {
 export const listOrigins = (gateways: string[]): string[] => [...new Set([location.origin, ...gateways])];
 const loadGateways = (): string[] => loadList(GATEWAYS_KEY);
 const storeGateways = (gateways: string[]): void => localStorage.setItem(GATEWAYS_KEY, gateways.join(" "));
-const isUnreachable = (error: unknown): boolean => error instanceof ApiError && error.code === "unreachable";
+const isUnavailable = (error: unknown): boolean =>
+  hasErrorCode(error, "unreachable") || hasErrorCode(error, "session_unverified");
 
 interface Login extends Session {
   origin: string;
@@ -65,28 +80,24 @@ function requestSession(options: RequestOptions, origins = listOrigins(loadGatew
     const timer = setTimeout(() => void startFallback().then(resolve, () => undefined), NEXT_GATEWAY_DELAY_MS);
     request
       .finally(() => clearTimeout(timer))
-      .catch((error: unknown) => (isUnreachable(error) ? startFallback() : request))
+      .catch((error: unknown) => (isUnavailable(error) ? startFallback() : request))
+      // An answer says more than another gateway's silence.
+      .catch((error: unknown) => (hasErrorCode(error, "unreachable") ? request : Promise.reject(error as Error)))
       .then(resolve, reject);
   });
 }
 
 function startSession(next: Session): void {
   storeGateways(next.gateways);
-  sessionLogoutId = getHostValue(LOGOUT_KEY);
+  sessionLogoutId = getLogoutId();
   pendingLogoutOrigins.value = [];
-  if (next.expires !== null) localStorage.setItem(SESSION_TOKEN_KEY, next.token);
+  if (next.expires !== null) revokeTokens(openSessions.addToken(next.token));
   session.value = next;
   // Without them, the login form of another host warns that its logout has not reached this one.
   installWorkers().catch(() => undefined);
 }
 
-function loadToken(): string | null {
-  const hasLoggedOut = (localStorage.getItem(TOKEN_LOGOUT_KEY) ?? "") !== getHostValue(LOGOUT_KEY);
-  if (hasLoggedOut) localStorage.removeItem(TOKEN_KEY);
-  return localStorage.getItem(TOKEN_KEY);
-}
-
-export const hasSessionCookie = (): boolean => !loadToken() && !getHostValue(STALE_COOKIE_KEY);
+export const hasSessionCookie = (): boolean => !loadApiToken() && !getHostValue(STALE_COOKIE_KEY);
 
 export const requestGateways = async (origin = ""): Promise<string[]> =>
   (await requestJson<{ gateways: string[] }>(`${origin}/api/v1/gateways`)).gateways;
@@ -96,16 +107,21 @@ export const isGateway = async (origin: string): Promise<boolean> =>
 
 export async function logInWithPassword(name: string, password: string): Promise<void> {
   const next = await requestSession({ method: "POST", body: { name, password } });
-  localStorage.removeItem(TOKEN_KEY);
+  removeApiToken();
   setHostValue(STALE_COOKIE_KEY, next.origin === location.origin ? "" : "true");
   startSession(next);
 }
 
 export async function logInWithToken(token: string): Promise<void> {
   if (!/^[!-~]+$/.test(token)) throw new ApiError("unauthorized", "a token has only visible ASCII characters");
-  startSession(await requestSession({ token }));
-  localStorage.setItem(TOKEN_KEY, token);
-  localStorage.setItem(TOKEN_LOGOUT_KEY, sessionLogoutId);
+  const next = await requestSession({ token });
+  if (next.expires === null) {
+    storeApiToken(token);
+  } else {
+    removeApiToken();
+    setHostValue(STALE_COOKIE_KEY, "true");
+  }
+  startSession(next);
 }
 
 /** Uses `#token=` in the address, else a stored token, else the cookie. */
@@ -114,7 +130,9 @@ export async function restoreSession(): Promise<void> {
   const addressToken = parameters.get("token");
   const viewHash = /^#\/.*/.exec(parameters.get("view") ?? "")?.[0] ?? "";
   if (addressToken !== null) history.replaceState(null, "", location.pathname + viewHash);
-  const token = addressToken ?? loadToken();
+  const isCookieStale = getHostValue(STALE_COOKIE_KEY) !== "";
+  const token = addressToken ?? (loadApiToken() || (isCookieStale ? openSessions.tokens.at(-1) : ""));
+  revokeTokens(endingSessions.tokens);
   requestGateways().then(
     (gateways) => {
       storeGateways(gateways);
@@ -124,12 +142,14 @@ export async function restoreSession(): Promise<void> {
   );
   try {
     if (token) await logInWithToken(token);
-    else if (!getHostValue(STALE_COOKIE_KEY)) startSession(await requestJson<Session>(SESSION_PATH));
+    else if (!isCookieStale) startSession(await requestJson<Session>(SESSION_PATH));
     else await sendRequest(SESSION_PATH, { method: "DELETE" }).then(() => endSession(""));
   } catch (error) {
-    const isUnauthorized = error instanceof ApiError && error.code === "unauthorized";
-    if (isUnauthorized && addressToken === null) localStorage.removeItem(TOKEN_KEY);
-    endSession(isUnauthorized && !token ? "" : describeError(error));
+    const isUnauthorized = hasErrorCode(error, "unauthorized");
+    if (isUnauthorized && addressToken === null) removeApiToken();
+    if (isUnauthorized && token) openSessions.removeToken(token);
+    if (hasErrorCode(error, "session_unverified")) suspendSession(error, token || (openSessions.tokens.at(-1) ?? ""));
+    else endSession(isUnauthorized && !token ? "" : describeError(error));
   }
 }
 
@@ -138,60 +158,76 @@ export function endSession(message: string): void {
   session.value = null;
 }
 
-/** Retries until `origin` answers. It leaves the cookie alone, which by then may be the next user's. */
-function revokeToken(origin: string, token: string): void {
-  sendRequest(origin + SESSION_PATH, { method: "DELETE", token, credentials: "omit" }).catch((error: unknown) => {
-    const isRefused = error instanceof ApiError && error.code === "unauthorized";
-    if (!isRefused) setTimeout(() => revokeToken(origin, token), LOGOUT_RETRY_INTERVAL_MS);
-  });
+/** Offers the login form while no gateway can verify the session `token`, and resumes it once one does. */
+export function suspendSession(error: unknown, token: string): void {
+  endSession(describeError(error));
+  const logoutId = getLogoutId();
+  const verifySession = async (): Promise<void> => {
+    const reply = await requestSession({ token }).catch((failure: unknown) => failure as Error);
+    if (session.peek() || getLogoutId() !== logoutId) return;
+    if (!(reply instanceof Error)) startSession(reply);
+    else if (isUnavailable(reply)) setTimeout(() => void verifySession(), VERIFICATION_INTERVAL_MS);
+  };
+  setTimeout(() => void verifySession(), VERIFICATION_INTERVAL_MS);
 }
 
-function closeSession(): void {
+/** Retries until each gateway answers. It leaves the HttpOnly cookie alone, which by then may be the next user's. */
+function revokeTokens(tokens: string[]): void {
+  const revokeToken = (origin: string, token: string): void =>
+    void sendRequest(origin + SESSION_PATH, { method: "DELETE", token, credentials: "omit" }).then(
+      () => endingSessions.removeToken(token),
+      () => setTimeout(() => revokeToken(origin, token), LOGOUT_RETRY_INTERVAL_MS),
+    );
+  for (const token of new Set(tokens)) {
+    endingSessions.addToken(token);
+    for (const origin of listOrigins(loadGateways())) revokeToken(origin, token);
+  }
+}
+
+/** Also revokes `otherTokens`. */
+function closeSession(otherTokens: string[] = []): void {
   const current = session.peek();
   if (!current) return;
-  if (current.expires !== null) for (const origin of listOrigins(current.gateways)) revokeToken(origin, current.token);
+  const cleanup = Promise.allSettled([...logoutCleanups].map((runCleanup) => runCleanup()));
+  const timeout = new Promise((resolve) => setTimeout(resolve, CLEANUP_TIMEOUT_MS));
+  const tokens = current.expires === null ? otherTokens : [current.token, ...otherTokens];
+  void Promise.race([cleanup, timeout]).then(() => revokeTokens(tokens));
   history.replaceState(null, "", location.pathname);
   endSession("");
 }
 
-function recordLogout(): void {
-  localStorage.removeItem(TOKEN_KEY);
-  localStorage.removeItem(SESSION_TOKEN_KEY);
+function logOutAtHost(): string[] {
   setHostValue(STALE_COOKIE_KEY, "true");
-  setHostValue(LOGOUT_KEY, String(Date.now()));
+  return recordLogout();
 }
 
 /** Call during a click. */
 export async function logOutAtOtherHosts(origins: string[]): Promise<void> {
   pendingLogoutOrigins.value = [];
-  pendingLogoutOrigins.value = await relayLogout(origins, (token) => {
-    for (const origin of listOrigins(loadGateways())) revokeToken(origin, token);
-  });
+  pendingLogoutOrigins.value = await relayLogout(origins, revokeTokens);
 }
 
 /** Takes effect in every window at once, and at each gateway as soon as that is reachable. */
 export function logOut(): void {
   const gateways = session.peek()?.gateways ?? [];
-  recordLogout();
-  closeSession();
+  closeSession(logOutAtHost());
   void logOutAtOtherHosts(gateways);
 }
 
-/** Ends this host's login for a window of another host, and returns its session's token. */
-export async function acceptRelayedLogout(): Promise<string | null> {
-  const sessionToken = localStorage.getItem(SESSION_TOKEN_KEY);
-  recordLogout();
+/** Ends this host's login for a window of another host, and returns its sessions' tokens. */
+export async function acceptRelayedLogout(): Promise<string[]> {
+  const sessionTokens = logOutAtHost();
   const timeout = AbortSignal.timeout(RELAYED_REVOCATION_TIMEOUT_MS);
   await sendRequest(SESSION_PATH, { method: "DELETE", signal: timeout }).catch(() => undefined);
-  return sessionToken;
+  return sessionTokens;
 }
 
 /** Ends the session after a logout in another window. */
 export function watchLogouts(): void {
   const checkLogout = (): void => {
-    if (getHostValue(LOGOUT_KEY) === sessionLogoutId) return;
-    sessionLogoutId = getHostValue(LOGOUT_KEY);
-    loadToken();
+    if (getLogoutId() === sessionLogoutId) return;
+    sessionLogoutId = getLogoutId();
+    loadApiToken();
     closeSession();
   };
   setInterval(checkLogout, LOGOUT_POLL_INTERVAL_MS);

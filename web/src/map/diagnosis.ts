@@ -1,7 +1,7 @@
 import type { Camera, Relay } from "../app/api";
 
 /** A relay reports every 30 s, with one interval of up to 35 s after its boot, and within 5 s of a link's failure. */
-const REPORT_TIMEOUT_MS = 37_000;
+export const REPORT_TIMEOUT_MS = 37_000;
 /** One report may be lost. */
 const MAX_REPORT_AGE_MS = 2 * REPORT_TIMEOUT_MS;
 /** A report that arrived this soon after the camera's last picture may predate the failure. */
@@ -44,6 +44,17 @@ export function listRouteNodes(camera: Camera): string[] {
   return camera.gateway === null ? [] : [`camera:${camera.id}`, ...camera.route, `gateway:${camera.gateway}`];
 }
 
+const workingRelaysByCameras = new WeakMap<Camera[], Set<string>>();
+
+/** The relays that carry a live camera. The result is cached, since each dark camera's diagnosis needs it. */
+export function listWorkingRelays(cameras: Camera[]): Set<string> {
+  const relays =
+    workingRelaysByCameras.get(cameras) ??
+    new Set(cameras.flatMap((camera) => (camera.stall_cause ? [] : camera.route)));
+  workingRelaysByCameras.set(cameras, relays);
+  return relays;
+}
+
 /** A rate of 0 means that the link has failed. Recovery is not reported early, so a later picture overrides it. */
 function findReportedRate(report: Relay | undefined, neighbor: string | undefined, darkMs: number): number | undefined {
   const rate = report?.links.find((link) => link.neighbor === neighbor)?.reception_rate;
@@ -69,7 +80,7 @@ function locateBreak(hops: Hop[]): Diagnosis["finding"] {
 export function diagnoseRoute(camera: Camera, cameras: Camera[], relays: ReadonlyMap<string, Relay>): Diagnosis {
   const nodes = listRouteNodes(camera);
   const darkMs = camera.last_picture_age_ms ?? Infinity;
-  const workingRelays = new Set(cameras.flatMap((other) => (other.stall_cause ? [] : other.route)));
+  const workingRelays = listWorkingRelays(cameras);
   const findRate = (index: number, neighborIndex: number): number | undefined =>
     findReportedRate(relays.get(nodes[index] ?? ""), nodes[neighborIndex], camera.stall_cause ? darkMs : -1);
   const findReceptionRate = (index: number): number | null => {

@@ -1,38 +1,68 @@
-import type { Camera, FleetNode } from "../app/api";
-import { listRouteNodes } from "./diagnosis";
+import type { Camera, FleetNode, Relay } from "../app/api";
+import { formatDuration } from "../app/time_text";
+import { diagnoseRoute, listWorkingRelays, REPORT_TIMEOUT_MS } from "./diagnosis";
 
 /** The thresholds of the alerts in docs/monitoring.md. */
 const MIN_BATTERY_PERCENT = 20;
 const MAX_TEMPERATURE_C = 80;
 
-/** Empty for a healthy node. An unreachable one may be down or behind a broken link; its last readings often say which. */
-export function describeNodeProblems({ up, battery_percent, temperature_c }: FleetNode): string {
-  return [
-    up === false && "unreachable",
-    battery_percent !== null && battery_percent < MIN_BATTERY_PERCENT && `battery ${battery_percent}%`,
-    temperature_c !== null && temperature_c > MAX_TEMPERATURE_C && `${temperature_c} °C`,
-  ]
-    .filter(Boolean)
-    .join(", ");
+export interface NodeProblem {
+  text: string;
+  isDown: boolean;
 }
 
-/** Omits a node that is merely behind an unreachable relay, on some camera's last route. */
-export function listUnhealthyNodes(nodes: ReadonlyMap<string, FleetNode>, cameras: Camera[]): FleetNode[] {
-  const cutOffNodes = new Set(
-    cameras.flatMap((camera) => {
-      const route = camera.stall_cause === "no_route" ? listRouteNodes(camera).slice(0, -1) : [];
-      return route.slice(
-        0,
-        Math.max(
-          0,
-          route.findLastIndex((node) => nodes.get(node)?.up === false),
-        ),
-      );
-    }),
-  );
-  return [...nodes.values()].filter((node) =>
-    describeNodeProblems(cutOffNodes.has(node.node) ? { ...node, up: null } : node),
-  );
+/**
+ * Says why each node is taken to be down. The gateway waits for three missed reports of a relay, but dark cameras' routes
+ * and a single missed report show a failure sooner. Omits a node that is merely behind a failed one.
+ */
+function findOutages(
+  nodes: ReadonlyMap<string, FleetNode>,
+  cameras: Camera[],
+  relays: ReadonlyMap<string, Relay>,
+): Map<string, string> {
+  const outages = new Map<string, string>();
+  const workingRelays = listWorkingRelays(cameras);
+  for (const { node, age_ms } of relays.values()) {
+    if (age_ms > REPORT_TIMEOUT_MS && !workingRelays.has(node))
+      outages.set(node, `no report for ${formatDuration(age_ms)}`);
+  }
+  for (const { node, up } of nodes.values()) if (up === false) outages.set(node, "unreachable");
+  const cutOffNodes: string[] = [];
+  for (const camera of cameras.filter(({ stall_cause }) => stall_cause === "no_route")) {
+    const { hops, finding } = diagnoseRoute(camera, cameras, relays);
+    const downIndex = hops.slice(0, -1).findLastIndex(({ node }) => nodes.get(node)?.up === false);
+    const index = downIndex > 0 ? downIndex : (finding?.last ?? 0) - 1;
+    const node = hops[index]?.node;
+    if (!node || index === 0) continue;
+    cutOffNodes.push(...hops.slice(0, index).map((hop) => hop.node));
+    if (!outages.has(node))
+      outages.set(node, finding?.kind === "break" ? "unreachable" : "unreachable, or a node behind it");
+  }
+  for (const node of cutOffNodes) outages.delete(node);
+  return outages;
+}
+
+/** Describes the problems of each node that has any. The last readings of an unreachable node often say why it is. */
+export function listNodeProblems(
+  nodes: ReadonlyMap<string, FleetNode>,
+  cameras: Camera[],
+  relays: ReadonlyMap<string, Relay>,
+): Map<string, NodeProblem> {
+  const outages = findOutages(nodes, cameras, relays);
+  const describeProblems = ({ node, battery_percent, temperature_c }: FleetNode): string =>
+    [
+      outages.get(node),
+      battery_percent !== null && battery_percent < MIN_BATTERY_PERCENT && `battery ${battery_percent}%`,
+      temperature_c !== null && temperature_c > MAX_TEMPERATURE_C && `${temperature_c} °C`,
+    ]
+      .filter(Boolean)
+      .join(", ");
+  const problems = new Map<string, NodeProblem>();
+  for (const entry of nodes.values()) {
+    const text = describeProblems(entry);
+    if (text) problems.set(entry.node, { text, isDown: outages.has(entry.node) });
+  }
+  return problems;
 }
 
 export function listNodeFacts(node: FleetNode | undefined): Record<string, string | false> {

@@ -1,5 +1,5 @@
 // One canvas draws the whole mesh. Thousands of Leaflet layers would take long enough to update to stall the video.
-import type { Camera, FleetNode, Relay, Site } from "../app/api";
+import type { Camera, Relay, Site } from "../app/api";
 import {
   DELAY_THRESHOLDS_MS,
   type Diagnosis,
@@ -8,7 +8,7 @@ import {
   listBottlenecks,
   listRouteNodes,
 } from "./diagnosis";
-import { describeNodeProblems } from "./fleet";
+import type { NodeProblem } from "./fleet";
 import {
   type GeoPoint,
   getPosition,
@@ -49,7 +49,8 @@ export interface Scene {
   sites: ReadonlyMap<string, Site>;
   cameras: ReadonlyMap<number, Camera>;
   relays: ReadonlyMap<string, Relay>;
-  nodes: ReadonlyMap<string, FleetNode>;
+  /** By node. */
+  problems: ReadonlyMap<string, NodeProblem>;
   layers: Layers;
   rangeKm: number;
   selectedNode?: string;
@@ -243,7 +244,7 @@ export class MapPainter {
     for (const [node, point] of this.points) {
       if (!node.startsWith("relay:")) continue;
       const report = scene.relays.get(node);
-      if (report && isReportCurrent(report)) {
+      if (report && isReportCurrent(report) && !scene.problems.get(node)?.isDown) {
         this.paintCircle(point, relayRadius * (1 + report.utilization), getLoadColor(report));
       } else {
         this.paintCircle(point, relayRadius + 0.5, COLORS.background, report ? COLORS.poor : COLORS.unknown);
@@ -259,8 +260,7 @@ export class MapPainter {
         const color = isRemovedCamera(node, scene.cameras) ? COLORS.unknown : COLORS.camera;
         this.paintCircle(point, relayRadius + 2.5, color, COLORS.background);
       }
-      const fleetNode = scene.nodes.get(node);
-      if (fleetNode && describeNodeProblems(fleetNode)) this.paintCircle(point, relayRadius + 6, null, COLORS.fair);
+      if (scene.problems.has(node)) this.paintCircle(point, relayRadius + 6, null, COLORS.fair);
       if (node === scene.selectedNode) this.paintCircle(point, 12, null, COLORS.camera);
     }
   }

@@ -1,6 +1,6 @@
 import { ApiError, type CameraPose, type Steering } from "../app/api";
 import type { Backend } from "../app/backend";
-import { createUserSignal } from "../app/session";
+import { createUserSignal, logoutCleanups } from "../app/session";
 import { showError } from "../app/toast";
 
 /** A move lasts 1 s, so it survives two lost renewals. */
@@ -27,25 +27,44 @@ let sequence = 0;
 /** The sequence of each camera's latest command. */
 const latestSequences = new Map<number, number>();
 
-function postCommand(backend: Backend, camera: number, command: Command): Promise<Steering> {
-  latestSequences.set(camera, ++sequence);
-  const path = `cameras/${camera}/steering${backend.makeSendTimeQuery()}`;
-  return backend.callApi<Steering>(path, { method: "POST", body: { ...command, client, sequence } });
+/** The cameras that this page has commanded and not released. A reply may still be on its way. */
+const leases = new Map<number, Backend>();
+
+async function postCommand(backend: Backend, camera: number, command: Command): Promise<void> {
+  const isRelease = command.action === "release";
+  const body = { ...command, client, sequence: ++sequence };
+  latestSequences.set(camera, sequence);
+  if (isRelease) leases.delete(camera);
+  else leases.set(camera, backend);
+  // A release is harmless however late it is.
+  const path = `cameras/${camera}/steering${isRelease ? "" : backend.makeSendTimeQuery()}`;
+  const steering = await backend.callApi<Steering>(path, { method: "POST", body, keepalive: isRelease });
+  if (latestSequences.get(camera) !== body.sequence) return;
+  backend.cameras.value =
+    backend.cameras.value?.map((other) => (other.id === camera ? { ...other, steering } : other)) ?? null;
 }
+
+/** Ends any lease that this page has taken. If that fails, the lease expires. */
+export async function releaseCamera(camera: number): Promise<void> {
+  const backend = leases.get(camera);
+  if (backend) await postCommand(backend, camera, { action: "release" }).catch(() => undefined);
+}
+
+const releaseCameras = (): Promise<unknown> => Promise.all([...leases.keys()].map(releaseCamera));
+logoutCleanups.add(releaseCameras);
+addEventListener("pagehide", () => void releaseCameras());
 
 /** Shows any error, and returns whether the command was applied or replaced by a later one. */
 export async function sendCommand(backend: Backend, camera: number, command: Command): Promise<boolean> {
   const deadlineMs = performance.now() + REPETITION_TIMEOUT_MS;
   const firstSequence = sequence + 1;
   try {
-    const steering = await postCommand(backend, camera, command).catch((error: unknown) => {
+    await postCommand(backend, camera, command).catch((error: unknown) => {
       const isCurrent = latestSequences.get(camera) === firstSequence && performance.now() < deadlineMs;
       if (error instanceof ApiError && error.isRetryRequested && isCurrent)
         return postCommand(backend, camera, command);
       throw error;
     });
-    backend.cameras.value =
-      backend.cameras.value?.map((other) => (other.id === camera ? { ...other, steering } : other)) ?? null;
     return true;
   } catch (error) {
     if (error instanceof ApiError && error.code === "superseded") return true;
@@ -73,7 +92,8 @@ export function startMove(backend: Backend, camera: number, velocity: Velocity):
   return () => {
     clearInterval(timer);
     // A command that was given meanwhile must not be stopped.
-    const sendStop = (): void => void (sequence === moveSequence && sendCommand(backend, camera, { action: "stop" }));
+    const sendStop = (): void =>
+      void (latestSequences.get(camera) === moveSequence && sendCommand(backend, camera, { action: "stop" }));
     setTimeout(sendStop, startTimeMs + MIN_MOVE_DURATION_MS - performance.now());
   };
 }

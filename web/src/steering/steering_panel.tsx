@@ -4,25 +4,25 @@ import type { CameraPose, Steering } from "../app/api";
 import { useBackend } from "../app/backend";
 import { useShortcuts } from "../app/hooks";
 import { showError } from "../app/toast";
-import { sendCommand, startMove, steeredCamera, type Velocity } from "./commands";
+import { releaseCamera, sendCommand, startMove, steeredCamera, type Velocity } from "./commands";
 import "./steering.css";
 
 const SPEED = 0.5;
 /** In the order of the grid. */
-const MOVES: [label: string, symbol: string, velocity: Velocity][] = [
+const MOVES: [label: string, symbol: string, velocity: Velocity, key?: string][] = [
   ["Zoom out", "−", { zoom: -1 }],
-  ["Tilt up", "↑", { tilt: SPEED }],
+  ["Tilt up", "↑", { tilt: SPEED }, "ArrowUp"],
   ["Zoom in", "+", { zoom: 1 }],
-  ["Pan left", "←", { pan: -SPEED }],
-  ["Tilt down", "↓", { tilt: -SPEED }],
-  ["Pan right", "→", { pan: SPEED }],
+  ["Pan left", "←", { pan: -SPEED }, "ArrowLeft"],
+  ["Tilt down", "↓", { tilt: -SPEED }, "ArrowDown"],
+  ["Pan right", "→", { pan: SPEED }, "ArrowRight"],
 ];
 
 const formatPose = (pose: CameraPose): string =>
-  `Bearing ${pose.bearing_deg.toFixed(1)}°, tilt ${pose.tilt_deg.toFixed(1)}°, ` +
+  `Bearing ${pose.bearing_deg.toFixed(1)}°, tilt ${(Math.round(10 * pose.tilt_deg) / 10 + 0).toFixed(1)}°, ` +
   `${pose.field_of_view_deg.toFixed(1)}° wide`;
 
-/** Each button moves the camera while a pointer, Space or Enter holds it down. */
+/** Each button moves the camera while a pointer, Space or Enter holds it down. So do the arrow keys. */
 function MovePad({ camera }: { camera: number }): JSX.Element {
   const backend = useBackend();
   const stopCurrentMove = useRef<() => void>();
@@ -34,10 +34,18 @@ function MovePad({ camera }: { camera: number }): JSX.Element {
     endMove();
     stopCurrentMove.current = startMove(backend, camera, velocity);
   };
+  useShortcuts(
+    Object.fromEntries(
+      MOVES.flatMap(([, , velocity, key]) =>
+        key ? [[key, ({ repeat }: KeyboardEvent) => repeat || beginMove(velocity)]] : [],
+      ),
+    ),
+  );
   useEffect(() => {
-    addEventListener("blur", endMove);
+    const types = ["blur", "keyup"];
+    for (const type of types) addEventListener(type, endMove);
     return () => {
-      removeEventListener("blur", endMove);
+      for (const type of types) removeEventListener(type, endMove);
       endMove();
     };
   }, [endMove]);
@@ -52,7 +60,6 @@ function MovePad({ camera }: { camera: number }): JSX.Element {
           onPointerUp={endMove}
           onPointerLeave={endMove}
           onKeyDown={({ key, repeat }) => !repeat && (key === " " || key === "Enter" ? beginMove(velocity) : endMove())}
-          onKeyUp={endMove}
         >
           {symbol}
         </button>
@@ -67,7 +74,7 @@ function PresetList({ camera }: { camera: number }): JSX.Element {
   const [changeCount, setChangeCount] = useState(0);
   useEffect(() => {
     backend
-      .callApi<{ presets: string[] }>(`cameras/${camera}/presets`)
+      .callApiWithFailover<{ presets: string[] }>(`cameras/${camera}/presets`)
       .then((reply) => setPresets(reply.presets), showError);
   }, [backend, camera, changeCount]);
   const changePreset = (action: "save_preset" | "remove_preset", preset: string): void =>
@@ -125,10 +132,9 @@ export function SteeringPanel({ camera, steering, isLive, onStart }: Props): JSX
     if (!isOpen) return;
     return () => {
       steeredCamera.value = null;
-      const isHolder = backend.camerasById.peek().get(camera)?.steering?.holder === backend.session.name;
-      if (isHolder) void sendCommand(backend, camera, { action: "release" });
+      void releaseCamera(camera);
     };
-  }, [backend, camera, isOpen]);
+  }, [camera, isOpen]);
   return (
     <section class="steering" aria-label="Steering">
       {canSteer && (

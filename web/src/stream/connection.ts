@@ -55,6 +55,9 @@ export class Connection {
   /** When a message without media last arrived late. */
   queueTimeMs = -Infinity;
   lastMediaTimeMs = -Infinity;
+  /** The last message was a StreamStart, which a block follows at once. */
+  private hasAnnouncedBlock = false;
+  private firstSubscription: "none" | "sent" | "answered" = "none";
   private readonly socket: Socket;
   private receivedBytes = 0;
   private ackedBytes = 0;
@@ -76,13 +79,20 @@ export class Connection {
     };
   }
 
+  /** Whether silence probably means a large block. A browser does not report the progress of a message. */
+  get isBlockInTransit(): boolean {
+    return this.hasAnnouncedBlock || this.firstSubscription === "sent";
+  }
+
   isResponsive(nowMs: number): boolean {
     return this.heartbeat !== null && nowMs - this.lastInputTimeMs < RESPONSE_TIMEOUT_MS;
   }
 
   /** Discards `message` unless the gateway has answered and the connection is open. */
   send(message: ClientMessage): void {
-    if (this.heartbeat) this.socket.send(encodeMessage(message));
+    if (!this.heartbeat) return;
+    this.socket.send(encodeMessage(message));
+    if (message.type === "subscribe" && this.firstSubscription === "none") this.firstSubscription = "sent";
   }
 
   sendDueHeartbeat(nowMs: number): void {
@@ -110,6 +120,8 @@ export class Connection {
     const silenceMs = this.transport.getNowMs() - this.lastInputTimeMs;
     this.lastInputTimeMs += silenceMs;
     if ("block" in message) this.receivedBytes += message.block.media.length;
+    this.hasAnnouncedBlock = message.type === "streamStart";
+    if ("block" in message || message.type === "stallNotice") this.firstSubscription = "answered";
     if (message.type === "identity") this.address.index = message.gateway;
     if (message.type === "heartbeat") {
       this.heartbeat = message;

@@ -12,6 +12,8 @@ import type { WireCause } from "./messages";
 const SILENCE_TIMEOUT_MS = 3000;
 /** On a slow line, a keyframe can take that long, and a new connection would only start it again. */
 const SLOW_SILENCE_TIMEOUT_MS = 8000;
+/** For a block in transit: 1 MB at 300 kbit/s. */
+const TRANSIT_TIMEOUT_MS = 30_000;
 /** Leaves time for a TLS handshake on a slow link. */
 const CONNECT_TIMEOUT_MS = 10_000;
 /** A gateway closes a connection after 10 s without a heartbeat, and the last may have been sent 1 s before a pause. */
@@ -293,7 +295,8 @@ export class GatewaySelector {
   }
 
   private isExpired(nowMs: number, connection: Connection): boolean {
-    const silenceTimeoutMs = this.isLineSlow ? SLOW_SILENCE_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
+    const slowTimeoutMs = connection.isBlockInTransit ? TRANSIT_TIMEOUT_MS : SLOW_SILENCE_TIMEOUT_MS;
+    const silenceTimeoutMs = this.isLineSlow ? slowTimeoutMs : SILENCE_TIMEOUT_MS;
     const timeoutMs = connection.heartbeat ? silenceTimeoutMs : CONNECT_TIMEOUT_MS;
     const isSilent = nowMs - connection.lastInputTimeMs >= timeoutMs;
     return isSilent || (connection !== this.active && this.hasFailed(nowMs, connection));

@@ -175,6 +175,10 @@ export class ViewerClient implements ConnectionListener {
   /** Call every TICK_INTERVAL_MS. */
   poll(): void {
     const nowMs = this.transport.getNowMs();
+    for (const { connection } of this.subscriptions.values()) {
+      const isLoading = connection?.isOpen && connection.isBlockInTransit && !connection.isResponsive(nowMs);
+      if (isLoading && !this.selector.isReported(nowMs, connection, "unreachable")) this.slowConnectionTimeMs = nowMs;
+    }
     this.selector.isLineSlow = nowMs - this.slowConnectionTimeMs < SLOW_CONNECTION_MEMORY_MS;
     if (this.selector.poll(nowMs)) {
       for (const [request, entry] of this.requests) {

@@ -30,6 +30,8 @@ const MAX_RETURN_LAG_MS = 200;
 const SWITCH_MARGINS_MS = { min: 50, max: 750 };
 /** A congested camera still sends a main keyframe every 10 s. In between, late statuses suggest other causes. */
 const CONGESTION_MEMORY_MS = 15_000;
+/** Once the picture is this old, a keyframe block that arrives too late to be live replaces it, labeled with its age. */
+const MAX_FREEZE_MS = 6000;
 /** Frames that are closer than this many frame intervals have none missing between them. */
 const MIN_GAP_INTERVAL_COUNT = 1.5;
 
@@ -55,7 +57,7 @@ export class LivePlayer implements TrackListener {
   private pictureTrack: StreamTrack | null = null;
   /** Pictures between these capture times are from the substream. */
   private reducedSpan = { beginTimeMs: Infinity, endTimeMs: Infinity };
-  private reductionCause: Cause = "congestion";
+  private reductionCause: Cause = "waiting_for_keyframe";
   private congestionTimeMs = -Infinity;
 
   constructor(
@@ -74,6 +76,8 @@ export class LivePlayer implements TrackListener {
 
   /** Call once per animation frame. */
   renderFrame(): PictureStatus {
+    // If the line cannot carry even the first block, no further event reports that.
+    if (this.pictureTrack === null && this.stallCause === "slow_connection") this.handleOverload("slow_connection");
     const cause = this.prefersSubstream ? "low_bandwidth" : this.overloadPolicy.getCause(this.getNowMs());
     const options = cause && this.hasSubstream ? ONLY_SUBSTREAM : BOTH_STREAMS;
     if (options !== this.subscription.options) {
@@ -128,6 +132,9 @@ export class LivePlayer implements TrackListener {
 
   private get stallCause(): Cause | null {
     const { options, cursors } = this.subscription;
+    // On a slow line, a large block can outlast the timeout of a connection to a healthy gateway.
+    const { active, isLineSlow } = this.client.selector;
+    if (cursors.main.stallCause === "gateway_failover" && active && isLineSlow) return "slow_connection";
     if (options.hasMainStream) return cursors.main.stallCause;
     // Until a requested substream starts, its cursor is overdue without any fault.
     const { stallCause } = cursors.substream;
@@ -141,7 +148,9 @@ export class LivePlayer implements TrackListener {
     if (stream === "main" && "cause" in event && event.cause === "slow_connection") this.handleOverload(event.cause);
     // The choice precedes decoding, so that the first picture of the other stream is not discarded.
     const track = stream === "main" ? main : substream;
-    track.handleEvent(event);
+    const isStill =
+      event.type === "recovered" && event.block.isKeyframe && this.getNowMs() - this.minPictureTimeMs > MAX_FREEZE_MS;
+    track.handleEvent(isStill ? { ...event, type: "priming" } : event);
     this.chooseTrack();
     track.feedDecoder();
     const isCongested = this.stallCause === "congestion" || ("cause" in event && event.cause === "congestion");
@@ -150,11 +159,11 @@ export class LivePlayer implements TrackListener {
   };
 
   private updateReductionCause(gapCause: Cause): void {
-    // These stop the substream too, so they cannot explain why only the substream arrives.
-    if (gapCause === "no_route" || gapCause === "gateway_failover") return;
-    const isGuess = gapCause === "camera_silent" || gapCause === "waiting_for_keyframe";
+    // An outage stops the substream too, so it cannot explain why only the substream arrives.
+    const cause = gapCause === "no_route" || gapCause === "gateway_failover" ? "waiting_for_keyframe" : gapCause;
+    const isGuess = cause === "camera_silent" || cause === "waiting_for_keyframe";
     const wasCongested = this.getNowMs() - this.congestionTimeMs < CONGESTION_MEMORY_MS;
-    this.reductionCause = isGuess && wasCongested ? "congestion" : gapCause;
+    this.reductionCause = isGuess && wasCongested ? "congestion" : cause;
   }
 
   private chooseTrack(): void {

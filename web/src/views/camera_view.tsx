@@ -8,6 +8,7 @@ import { navigateToParent, updateAddress } from "../app/navigation";
 import { formatRoute, type Route } from "../app/route";
 import { MINUTE_MS, SECOND_MS } from "../app/time_text";
 import { copyLink } from "../app/toast";
+import { steeredCamera } from "../steering/commands";
 import { SteeringPanel } from "../steering/steering_panel";
 import type { ArchivePlayer } from "../video/archive_player";
 import { LATEST_BLOCK } from "../video/clock_step";
@@ -88,12 +89,15 @@ export function CameraView(props: { camera: number; atUtcMs?: number; block?: bi
     return () => clearInterval(timer);
   }, [getRoute]);
   const canHold = backend.session.role === "operator";
-  useShortcuts({
-    " ": togglePause,
-    ArrowLeft: (event) => seekTo(getPosition() - (event.shiftKey ? MINUTE_MS : SKIP_MS)),
-    ArrowRight: (event) => seekTo(getPosition() + (event.shiftKey ? MINUTE_MS : SKIP_MS)),
+  const arrowShortcuts = {
+    ArrowLeft: (event: KeyboardEvent) => seekTo(getPosition() - (event.shiftKey ? MINUTE_MS : SKIP_MS)),
+    ArrowRight: (event: KeyboardEvent) => seekTo(getPosition() + (event.shiftKey ? MINUTE_MS : SKIP_MS)),
     ArrowUp: () => changeSpeed(SPEEDS[SPEEDS.indexOf(speed) + 1]),
     ArrowDown: () => changeSpeed(SPEEDS[SPEEDS.indexOf(speed) - 1]),
+  };
+  useShortcuts({
+    " ": togglePause,
+    ...(steeredCamera.value === camera ? {} : arrowShortcuts),
     "[": () => setSelection({ beginUtcMs: getPosition(), endUtcMs: Math.max(selection?.endUtcMs ?? 0, getPosition()) }),
     "]": () =>
       setSelection({ beginUtcMs: Math.min(selection?.beginUtcMs ?? Infinity, getPosition()), endUtcMs: getPosition() }),

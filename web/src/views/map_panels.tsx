@@ -10,7 +10,7 @@ import { createUserSignal } from "../app/session";
 import { formatDuration } from "../app/time_text";
 import { copyLink } from "../app/toast";
 import { formatRelayLoad, listBottlenecks, listRouteNodes } from "../map/diagnosis";
-import { describeNodeProblems, listNodeFacts, listUnhealthyNodes } from "../map/fleet";
+import { listNodeFacts } from "../map/fleet";
 import { formatGeoPoint, parseGeoPoint } from "../map/coordinates";
 import {
   computeCourse,
@@ -279,7 +279,7 @@ export function FaultPanel(): JSX.Element {
   const bottlenecks = listBottlenecks(backend.relays.value.values());
   const reducedCameras = backend.cameras.value?.filter((camera) => camera.reduced_quality_cause) ?? [];
   const darkCameras = backend.cameras.value?.filter((camera) => camera.stall_cause) ?? [];
-  const unhealthyNodes = listUnhealthyNodes(backend.nodes.value, backend.cameras.value ?? []);
+  const problems = backend.nodeProblems.value;
   return (
     <>
       <p class="muted">Click a spot to find the cameras that face it, or a camera or relay to see its state.</p>
@@ -296,12 +296,12 @@ export function FaultPanel(): JSX.Element {
           </a>
         ))}
       </div>
-      <h3>Nodes that need service: {unhealthyNodes.length}</h3>
+      <h3>Nodes that need service: {problems.size}</h3>
       <div class="rows">
-        {unhealthyNodes.map((entry) => (
-          <a key={entry.node} class="row" href={formatRoute({ view: "map", node: entry.node })}>
-            <span class="name">{backend.getNodeName(entry.node)}</span>
-            <span class="error">{describeNodeProblems(entry)}</span>
+        {[...problems].map(([node, { text }]) => (
+          <a key={node} class="row" href={formatRoute({ view: "map", node })}>
+            <span class="name">{backend.getNodeName(node)}</span>
+            <span class="error">{text}</span>
           </a>
         ))}
       </div>

@@ -56,7 +56,7 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
       sites,
       cameras,
       relays,
-      nodes: backend.nodes.value,
+      problems: backend.nodeProblems.value,
       spot,
       bearings,
       fix,

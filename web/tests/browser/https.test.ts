@@ -48,7 +48,7 @@ it("logs in, fails over, saves, exports and logs out over HTTPS, with gateways o
       await page.keyboard.press("Enter");
       const log = new PixelLog(page, 1);
       await log.waitForPictures("live");
-      const token = (await page.context().cookies())[0]!.value;
+      const token = (await page.context().cookies()).find(({ name }) => name === "ridgeline_session")!.value;
 
       cluster.pauseNodes("gateway:0");
       await page.waitForSelector(`.indicator[title*="${origins[1]}"]`);

@@ -29,7 +29,8 @@ describe("sessions", () => {
     return page;
   }
 
-  const readToken = async (page: Page) => (await page.context().cookies())[0]!.value;
+  const readToken = async (page: Page, origin?: string) =>
+    (await page.context().cookies(origin)).find(({ name }) => name === "ridgeline_session")!.value;
 
   async function waitForRevocation(token: string) {
     for (const origin of cluster.gateways) {
@@ -133,14 +134,14 @@ describe("sessions", () => {
             "navigator.serviceWorker.getRegistration('/?logout').then((entry) => entry?.active?.state === 'activated')",
           ),
         );
-        const [cookie] = await page.context().cookies(otherOrigin);
+        const token = credential === "password" && (await readToken(page, otherOrigin));
         if (!isWindowOpen) await otherWindow.goto("about:blank");
         cluster.pauseNodes("gateway:1");
         const [popup] = await Promise.all([page.waitForEvent("popup"), page.click("text=Log out")]);
         await waitUntil("the pop-up window has closed", () => popup.isClosed());
         if (isWindowOpen) await otherWindow.getByLabel("Password").waitFor();
         cluster.resumeNodes();
-        if (credential === "password") await waitForRevocation(cookie!.value);
+        if (token) await waitForRevocation(token);
         await otherWindow.goto("about:blank");
         await otherWindow.goto(otherOrigin);
         await otherWindow.getByLabel("Password").waitFor();
@@ -229,11 +230,53 @@ describe("sessions", () => {
     await page.waitForSelector("[data-state=live]");
   });
 
-  it("uploads the browser's groups, which then follow their user to another gateway and computer", async (test) => {
-    const page = await logIn(test, "day", "#/wall?cameras=0");
-    await page.evaluate(() => localStorage.setItem("ridgeline.groups.day", "East+side=2%2C1"));
+  it("stays logged in across a reload after a login through the other gateway", async (test) => {
+    const page = await fixture.openPage(test);
+    await Promise.all([page.waitForResponse("**/api/v1/gateways"), page.goto(cluster.gateways[0]!)]);
+    await page.getByLabel("Password").waitFor();
+    await page.route(`${cluster.gateways[0]}/api/v1/session`, (route) => route.abort(), { times: 1 });
+    await submitLogin(page, "night");
+    await page.waitForSelector("[data-camera]");
     await page.reload();
-    await page.waitForSelector("text=East side");
+    await page.waitForSelector("[data-camera]");
+  });
+
+  for (const credential of ["password", "token"]) {
+    it(`ends the ${credential} login of a closed window at another port`, async (test) => {
+      const page = await fixture.openPage(test);
+      const otherWindow = await page.context().newPage();
+      await page.goto(cluster.gateways[0]!);
+      await page.getByLabel("Password").waitFor();
+      await otherWindow.goto(`${cluster.gateways[1]}/${credential === "token" ? `#token=${cluster.token}` : ""}`);
+      if (credential === "password") await submitLogin(otherWindow, "day");
+      await otherWindow.waitForSelector("[data-camera]");
+      const token = credential === "token" ? cluster.token : await readToken(otherWindow);
+      await otherWindow.close();
+      await submitLogin(page, "night");
+      await page.click("text=Log out");
+      if (credential === "password") await waitForRevocation(token);
+      await waitUntil(
+        "the browser has forgotten the token",
+        async () => !JSON.stringify(await page.context().storageState()).includes(token),
+      );
+    });
+  }
+
+  it("offers the login while no gateway can verify the session, and then resumes it", async (test) => {
+    const page = await logIn(test, "night", "#/wall");
+    const json = { error: "session_unverified", message: "log in again" };
+    await page.route("**/api/v1/session", (route) => route.fulfill({ status: 503, json }));
+    await page.reload();
+    await page.getByText("Log in again.").waitFor();
+    await page.unrouteAll();
+    await page.waitForSelector("[data-camera]");
+  });
+
+  it("saves groups, which follow their user to another gateway and computer", async (test) => {
+    const page = await logIn(test, "day", "#/wall?cameras=2,1");
+    await page.getByLabel("Group name").fill("East side");
+    await page.keyboard.press("Enter");
+    await page.waitForSelector(".group >> text=East side");
     const otherPage = await logIn(test, "day", "#/wall", 1);
     await otherPage.click("text=East side");
     await waitForTiles(otherPage, [2, 1]);

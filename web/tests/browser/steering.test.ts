@@ -244,3 +244,49 @@ describe("steering on a phone", () => {
     }
   });
 });
+
+describe("a steering lease", () => {
+  const fixture = new Fixture();
+  const { cluster } = fixture;
+  const { openControls } = usePanoramaFixture(fixture);
+
+  /** A lease expires after 30 s, so only the audit log tells that it was released. */
+  const waitForRelease = (camera: number) =>
+    waitUntil(`camera ${camera} is released`, () =>
+      cluster
+        .readAuditLog()
+        .some((entry) => entry.camera === camera && entry.command?.action === "release" && entry.outcome === "applied"),
+    );
+
+  it("ends before a logout", async (test) => {
+    await fixture.addUser("ann", "operator");
+    const page = await fixture.openPage(test);
+    await page.goto(`${cluster.gateways[0]}/#/camera/0`);
+    await page.getByLabel("Name", { exact: true }).fill("ann");
+    await page.getByLabel("Password").fill(PASSWORD);
+    await page.keyboard.press("Enter");
+    await getButton(page, "Steer").click();
+    await getButton(page, "Pan left").click();
+    await page.getByText("ann is steering").waitFor();
+    await page.click("text=Log out");
+    await waitForRelease(0);
+  });
+
+  it("ends when the controls close before the first reply", async (test) => {
+    const page = await openControls(test, 1);
+    await page.route("**/api/v1/cameras", () => undefined);
+    await page.route("**/steering*", (route) => route.fetch().catch(() => undefined));
+    await page.keyboard.press("ArrowLeft");
+    await getButton(page, "Stop steering").waitFor();
+    await page.keyboard.press("Escape");
+    await waitForRelease(1);
+  });
+
+  it("ends when the page closes", async (test) => {
+    const page = await openControls(test, 2);
+    await getButton(page, "Pan left").click();
+    await page.getByText("is steering").waitFor();
+    await page.goto("about:blank");
+    await waitForRelease(2);
+  });
+});

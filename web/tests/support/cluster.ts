@@ -1,6 +1,6 @@
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -57,6 +57,15 @@ export class Cluster {
 
   getConfigPath(node: string) {
     return join(this.directory, "nodes", node.replace(":", "-"), "node.toml");
+  }
+
+  /** Of all gateways. */
+  readAuditLog() {
+    const directory = join(this.directory, "nodes");
+    return readdirSync(directory, { recursive: true, encoding: "utf8" })
+      .filter((path) => /audit-.*\.jsonl$/.test(path))
+      .flatMap((path) => readFileSync(join(directory, path), "utf8").match(/.+\n/g) ?? [])
+      .map((line) => JSON.parse(line));
   }
 
   /** Looks only among the supervisor's children. */

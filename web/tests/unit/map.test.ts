@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
-import { it } from "node:test";
+import { describe, it } from "node:test";
 import type { Camera, FleetNode, Relay, Site } from "../../src/app/api";
 import { diagnoseRoute } from "../../src/map/diagnosis";
 import { parseGeoPoint } from "../../src/map/coordinates";
-import { listUnhealthyNodes } from "../../src/map/fleet";
+import { listNodeProblems } from "../../src/map/fleet";
 import { computeCourse, findSightings } from "../../src/map/geometry";
 
 it("computes the course from Land's End to John o' Groats", () => {
@@ -50,21 +50,49 @@ it("does not count a camera that looks above or below a spot as facing it", () =
   );
 });
 
-it("lists the relay at a cut, and of the nodes behind it only those with a fault of their own", () => {
-  const makeNode = (node: string, up: boolean, battery_percent = 90) =>
-    [node, { node, up, battery_percent, temperature_c: 20 } as FleetNode] as const;
-  const nodes = new Map([
-    makeNode("camera:0", false),
-    makeNode("relay:1", false, 5),
-    makeNode("relay:2", false),
-    makeNode("relay:3", false),
-    makeNode("relay:4", true),
-  ]);
-  const camera = { id: 0, gateway: 0, stall_cause: "no_route", route: [...nodes.keys()].slice(1) } as Camera;
-  assert.deepEqual(
-    listUnhealthyNodes(nodes, [camera]).map(({ node }) => node),
-    ["relay:1", "relay:3"],
-  );
+describe("the nodes that need service", () => {
+  const route = ["relay:1", "relay:2", "relay:3", "relay:4"];
+  function listProblems(downNodes: string[], camera: Partial<Camera>, reports: Partial<Relay>[] = []) {
+    const makeNode = (node: string) =>
+      ({
+        node,
+        up: !downNodes.includes(node),
+        battery_percent: node === "relay:1" ? 5 : 90,
+        temperature_c: 20,
+      }) as FleetNode;
+    const problems = listNodeProblems(
+      new Map(["camera:0", ...route, "relay:9"].map((node) => [node, makeNode(node)])),
+      [{ id: 0, gateway: 0, stall_cause: "no_route", route, ...camera } as Camera],
+      new Map(reports.map((report) => [report.node!, { links: [], ...report } as Relay])),
+    );
+    return [...problems].map(([node, { text }]) => `${node}: ${text}`);
+  }
+
+  it("are the relay at a cut, and of the nodes behind it only those with a fault of their own", () => {
+    assert.deepEqual(listProblems(["camera:0", "relay:1", "relay:2", "relay:3"], {}), [
+      "relay:1: battery 5%",
+      "relay:3: unreachable",
+    ]);
+  });
+
+  it("are the relay and not the healthy camera, before the gateway gives the relay up", () => {
+    const listForReport = (links: Relay["links"]) =>
+      listProblems(["camera:0"], { last_picture_age_ms: 12_000 }, [
+        { node: "relay:2", age_ms: 20_000 },
+        { node: "relay:3", age_ms: 5000, links },
+      ]).slice(-1);
+    assert.deepEqual(listForReport([{ neighbor: "relay:2", reception_rate: 0, traffic_share: 0 }]), [
+      "relay:2: unreachable",
+    ]);
+    assert.deepEqual(listForReport([]), ["relay:2: unreachable, or a node behind it"]);
+    const reports = [{ node: "relay:1", age_ms: 5000 }];
+    assert.equal(listProblems(["camera:0"], { last_picture_age_ms: 12_000 }, reports)[0], "camera:0: unreachable");
+  });
+
+  it("include a relay whose report is overdue, unless it carries a live camera", () => {
+    const reports = ["relay:2", "relay:9"].map((node) => ({ node, age_ms: 45_000 }));
+    assert.deepEqual(listProblems([], { stall_cause: null }, reports).slice(1), ["relay:9: no report for 45 s"]);
+  });
 });
 
 it("follows the labels of coordinates", () => {

@@ -1,7 +1,7 @@
 import { dispatchHashChange, dispatchKeyDown, goBack, openLink, setHash } from "../support/fake_window";
 import assert from "node:assert/strict";
 import { beforeEach, describe, it, mock } from "node:test";
-import { bearings, isBearingMode, setBearing, toggleBearingMode } from "../../src/app/bearing_set";
+import { bearings, isBearingMode, setBearing, toggleBearingMode, watchBearingExpiry } from "../../src/app/bearing_set";
 import { navigateTo, navigationCount, route, startNavigation, updateAddress } from "../../src/app/navigation";
 import { session } from "../../src/app/session";
 import { toast } from "../../src/app/toast";
@@ -12,7 +12,7 @@ function logIn(name: string) {
   session.value = { name, role: "viewer", token: name, expires: null, gateways: [] };
 }
 
-mock.timers.enable({ apis: ["setTimeout"] });
+mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
 startNavigation();
 beforeEach(() => {
   setHash("#/wall");
@@ -101,5 +101,16 @@ describe("bearings", () => {
       takeBearing(camera);
     }
     assert.deepEqual(listCameras(), [1, 2]);
+    watchBearingExpiry();
+    getNow.mock.mockImplementation(() => 23 * 60_000);
+    mock.timers.tick(1000);
+    assert.deepEqual(listCameras(), []);
+  });
+
+  it("and their position return when a stray click on the map is undone", () => {
+    openLink(LINK);
+    navigateTo({ view: "map", spot: { lat: 45.3, lng: -120 } });
+    toast.value!.undo!();
+    assert.equal(location.hash, LINK);
   });
 });

@@ -266,6 +266,32 @@ describe("LivePlayer", () => {
     }
   });
 
+  it("waits for a keyframe after an outage, if the substream resumes first", () => {
+    const { network, playBlocks, describeStatus } = startPlayer();
+    playBlocks([0, 1]);
+    network.socket.sendStall(3);
+    playBlocks([15, 16], 300, { stream: "substream" });
+    assert.equal(describeStatus(), "reduced waiting_for_keyframe");
+  });
+
+  it("keeps its connection and requests the substream if the first block takes seconds", () => {
+    const { network, player, runUntil, describeStatus } = startPlayer();
+    const { socket } = network;
+    player.hasSubstream = true;
+    for (const gateway of network.gateways) gateway.isUp = false;
+    runUntil(6000);
+    assert.equal(describeStatus(), "stalled slow_connection");
+    assert.deepEqual([socket.isClosed, socket.listSubscriptions().at(-1)!.hasMainStream], [false, false]);
+  });
+
+  it("shows late keyframe blocks as stills once the picture has been frozen for long", () => {
+    const { surface, playBlocks, describeStatus } = startPlayer();
+    playBlocks([0]);
+    playBlocks([10, 20, 30, 40], 2500, { gapCause: 4 });
+    assert.match(describeStatus(), /(gap|stalled) slow_connection/);
+    assert.deepEqual(surface.pictureTimes, [0, 100, 4000, 4100, 8000, 8100]);
+  });
+
   it("names a past gap after the cause that lasted longest", () => {
     const { network, player, playBlocks, runUntil } = startPlayer();
     playBlocks([0]);
