@@ -5,6 +5,7 @@
 #include "archive/camera_clock_exchange.h"
 #include "archive/client_request.h"
 #include "archive/replicator.h"
+#include "archive/store_forwarder.h"
 #include "core/random.h"
 
 namespace ridgeline {
@@ -17,22 +18,37 @@ class Client final : public ArchiveClient {
  public:
   Client(const NodeContext& context, const ArchiveClientConfig& config, Listener& listener)
       : listener_(listener),
+        network_(*context.network),
         random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), context.id.index)),
         links_(context, config.archive_count, config.placement),
-        replicator_(links_, config.max_queue_bytes, listener),
+        replicator_(context, links_, config.max_queue_bytes, listener),
         camera_clocks_(*context.network) {}
 
   void handle_connected(MonotonicTime now, NodeId peer) override {
+    if (is_wired(peer.role)) replicator_.remove_carrier(now, peer);
     if (!links_.is_peer(peer)) return;
     camera_clocks_.remove_node(peer.index);
     links_.handle_connected(now, peer.index);
   }
 
   void handle_disconnected(MonotonicTime now, NodeId peer) override {
+    if (is_wired(peer.role)) replicator_.remove_carrier(now, peer);
     if (links_.is_peer(peer)) links_.handle_disconnected(now, peer.index);
   }
 
+  bool handle_forwarding_message(MonotonicTime now, const Message& message) override {
+    std::optional<ForwardingMessage> parsed = parse_forwarding_message(message);
+    if (!parsed) return false;
+    if (auto* request = std::get_if<ForwardRequest>(&*parsed)) {
+      carry_block(now, std::move(*request));
+    } else {
+      replicator_.handle_failure(now, std::get<ForwardFailure>(*parsed));
+    }
+    return true;
+  }
+
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
+    if (handle_forwarding_message(now, message)) return;
     const std::optional<ArchiveMessage> parsed = parse_message(message);
     if (!parsed || !links_.is_peer(peer) || !links_.get_link(peer.index).is_connected) {
       ++malformed_message_count_;
@@ -134,6 +150,17 @@ class Client final : public ArchiveClient {
   }
 
  private:
+  void carry_block(MonotonicTime now, ForwardRequest request) {
+    Block& block = request.store.block;
+    std::optional<SharedBytes> media = listener_.find_live_media(block.header);
+    if (!media) {
+      return network_.send({Role::kGateway, request.origin},
+                           encode_forwarding_message(ForwardFailure{get_key(block.header), request.targets}));
+    }
+    block.media = std::move(*media);
+    forward_block(now, links_, network_, std::move(request));
+  }
+
   RequestId start_hold_request(std::optional<HoldRecord> change, HoldCallback callback) {
     const RequestId id = ++last_request_;
     requests_[id] = make_hold_request(links_, id, std::move(change), std::move(callback));
@@ -166,6 +193,7 @@ class Client final : public ArchiveClient {
   }
 
   Listener& listener_;
+  WiredNetwork& network_;
   Random random_;
   ArchiveLinks links_;
   Replicator replicator_;

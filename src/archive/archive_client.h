@@ -118,9 +118,9 @@ struct HoldResult {
   std::vector<Hold> holds;
 };
 
-// A gateway's side of the archive. The gateway forwards the connection events and messages of peers with
-// Role::kArchive, and calls poll() from its own poll(), after any other call on this object. Listener methods and
-// callbacks run inside handle_message() or poll() only, and may call any method below.
+// A gateway's side of the archive. The gateway forwards the connection events of all wired nodes and the messages of
+// archive nodes, and calls poll() from its own poll(), after any other call on this object. The Listener's handlers
+// and callbacks run inside handle_message() or poll() only, and may call any method below.
 class ArchiveClient : public Node {
  public:
   class Listener {
@@ -132,6 +132,17 @@ class ArchiveClient : public Node {
     virtual void handle_saved(MonotonicTime now, CameraId camera, BlockId block, int copy_count) = 0;
     // An archive node that has just connected has stored blocks of `camera` up to `epoch`.
     virtual void handle_stored_epoch(MonotonicTime now, CameraId camera, std::uint32_t epoch) = 0;
+
+    // A peer gateway that can pass the block on to the archive: it has the media before any message that is sent after
+    // this call, and soon enough for a block that has been queued for `age`.
+    virtual std::optional<GatewayId> prepare_carrier(MonotonicTime /*now*/, const BlockHeader& /*header*/,
+                                                     Duration /*age*/) {
+      return std::nullopt;
+    }
+    // The media of a block that a peer has lately sent as live video.
+    [[nodiscard]] virtual std::optional<SharedBytes> find_live_media(const BlockHeader& /*header*/) const {
+      return std::nullopt;
+    }
   };
 
   using RequestId = std::uint64_t;
@@ -141,6 +152,8 @@ class ArchiveClient : public Node {
 
   // Sends `block` to its camera's archive nodes, and retries until it is saved. Idempotent.
   virtual void store_block(MonotonicTime now, const Block& block) = 0;
+  // Returns false unless `message`, from a peer gateway or an archive node, concerns the forwarding of a block.
+  virtual bool handle_forwarding_message(MonotonicTime now, const Message& message) = 0;
   // For a block that is not stored. The metric archive_cameras_without_quorum counts the cameras with a recent block.
   virtual void record_camera_block(MonotonicTime now, CameraId camera) = 0;
 

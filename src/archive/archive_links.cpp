@@ -47,6 +47,7 @@ void ArchiveLinks::handle_message(MonotonicTime now, ArchiveId node, const Archi
   if (const auto* pong = std::get_if<Pong>(&message)) {
     link.pong = *pong;
     link.pong_time = now;
+    link.round_trip.add_sample(now, now - pong->ping_time);
   } else if (const auto* end = std::get_if<FetchEnd>(&message)) {
     link.fetch_window.remove_request(now, end->exchange, /*is_acked=*/true);
   }
@@ -90,7 +91,8 @@ MonotonicTime ArchiveLinks::poll(MonotonicTime now, const QueueDelayFunction& ge
 }
 
 void ArchiveLinks::send_ping(MonotonicTime now, ArchiveId node, const QueueDelayFunction& get_queue_delay) {
-  const Link& link = links_[node];
+  Link& link = links_[node];
+  link.round_trip.record_probe(now);
   ++ping_count_;
   Ping ping{now};
   if (get_queue_delay && link.pong)
@@ -98,8 +100,10 @@ void ArchiveLinks::send_ping(MonotonicTime now, ArchiveId node, const QueueDelay
   network_.send(to_node_id(node), encode_message(ping));
 }
 
+void ArchiveLinks::mark_busy(ArchiveId node) { links_[node].busy_interval_count = kBusyIntervalCount; }
+
 void ArchiveLinks::send_message(ArchiveId node, const ArchiveMessage& message) {
-  links_[node].busy_interval_count = kBusyIntervalCount;
+  mark_busy(node);
   network_.send(to_node_id(node), encode_message(message));
 }
 

@@ -5,6 +5,7 @@
 #include "archive/placement.h"
 #include "archive/send_window.h"
 #include "core/node.h"
+#include "core/path_estimator.h"
 #include "wire/archive_messages.h"
 
 namespace ridgeline::archive {
@@ -33,6 +34,8 @@ class ArchiveLinks {
     std::optional<Pong> pong;
     // When `pong` arrived.
     MonotonicTime pong_time;
+    // Of the pings.
+    PathEstimator round_trip;
     int unanswered_ping_count = 0;
     // Ping intervals for which the link still counts as in use.
     int busy_interval_count = 0;
@@ -67,6 +70,8 @@ class ArchiveLinks {
   // `get_queue_delay`, which tells for how long blocks have been waiting to be sent to a node.
   MonotonicTime poll(MonotonicTime now, const QueueDelayFunction& get_queue_delay = {});
 
+  // The link is pinged at every interval for a while. Sending a message does the same.
+  void mark_busy(ArchiveId node);
   void send_message(ArchiveId node, const ArchiveMessage& message);
   // Also adds the `size_bytes` of the requested blocks to the link's fetch window.
   void send_fetch(ArchiveId node, const FetchRequest& request, std::size_t size_bytes);

@@ -5,6 +5,7 @@
 
 #include "archive/archive_server.h"
 #include "archive/ended_session_store.h"
+#include "archive/store_forwarder.h"
 #include "wire/peer_tunnel.h"
 
 namespace ridgeline {
@@ -63,6 +64,7 @@ class ArchiveNode final : public Node {
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
     if (forward_tunnel_message(*environment_.context.network, peer, message)) return;
     if (ended_sessions_.handle_message(now, peer, message)) return;
+    if (handle_forwarded_block(now, message)) return;
     const std::optional<ArchiveMessage> parsed = parse_message(message);
     const bool is_archive = environment_.links.is_peer(peer) && environment_.links.get_link(peer.index).is_connected;
     if (!parsed || !(is_archive || environment_.gateways.contains(peer))) {
@@ -114,6 +116,21 @@ class ArchiveNode final : public Node {
   }
 
  private:
+  // Returns false if `message` is not a ForwardRequest.
+  bool handle_forwarded_block(MonotonicTime now, const Message& message) {
+    const std::optional<ForwardingMessage> parsed = parse_forwarding_message(message);
+    const auto* request = parsed ? std::get_if<ForwardRequest>(&*parsed) : nullptr;
+    if (request == nullptr) return false;
+    const NodeContext& context = environment_.context;
+    const NodeId origin{Role::kGateway, request->origin};
+    // An origin that is not connected gets no ack, and sends the block again.
+    if (accept_forwarded_block(now, environment_.links, *context.network, context.id.index, *request) &&
+        environment_.gateways.contains(origin)) {
+      handle_message(now, origin, encode_message(request->store));
+    }
+    return true;
+  }
+
   void open_server(MonotonicTime now) {
     try {
       environment_.files.load_directory();

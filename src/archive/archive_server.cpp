@@ -229,7 +229,7 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
   if (!existing || log.is_recovered(*existing)) {
     log.add_block({header, static_cast<std::uint32_t>(media.size()), request.checksum, storage_.get_time(now)}, media);
   }
-  pending_acks_[gateway].push_back(key);
+  pending_acks_[gateway].push_back({key, request.checksum});
   return true;
 }
 
@@ -277,8 +277,8 @@ void ArchiveServer::commit_blocks(MonotonicTime now) {
   };
   std::ranges::for_each(keys, report_durable);
   for (auto& [gateway, acks] : std::exchange(pending_acks_, {})) {
-    for (const BlockKey& key : acks) {
-      if (!std::ranges::binary_search(keys, key)) report_durable(key);
+    for (const StoreAck& ack : acks) {
+      if (!std::ranges::binary_search(keys, ack.key)) report_durable(ack.key);
     }
     if (!acks.empty()) send_message(gateway, StoreReply{.durable = std::move(acks)});
   }

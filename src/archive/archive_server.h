@@ -83,7 +83,7 @@ class ArchiveServer {
   Reconciler reconciler_;
   FetchServer fetch_server_;
   // The blocks to acknowledge after the next commit.
-  std::map<NodeId, std::vector<BlockKey>> pending_acks_;
+  std::map<NodeId, std::vector<StoreAck>> pending_acks_;
   std::set<NodeId> gateways_with_other_placement_;
   // The version of Environment::camera_clocks that each gateway has.
   std::map<NodeId, std::uint64_t> sent_clock_versions_;

@@ -1,6 +1,7 @@
 #include "archive/replicator.h"
 
 #include "archive/record.h"
+#include "archive/store_forwarder.h"
 
 namespace ridgeline::archive {
 namespace {
@@ -8,6 +9,9 @@ namespace {
 constexpr Duration kRetryInterval = 50ms;
 // A block that has waited this long goes to a quorum only, so a backlog drains at 3/2 of one node's rate.
 constexpr Duration kMaxThirdCopyDelay = 200ms;
+// A forwarded copy that a later one has overtaken is lost once its carrier has made no progress for this long plus
+// twice that one's latency, much as in TCP's RACK. A slow link or disk delays all copies, and so causes no resend.
+constexpr Duration kReorderTolerance = 100ms;
 // After this long without any ack from its node, a copy no longer stands for the quorum.
 constexpr Duration kAckTimeout = 1s;
 // Nodes that are down for less may be about to ack what they were sent.
@@ -21,6 +25,22 @@ std::size_t get_queued_size(const Block& block) {
 }
 
 }  // namespace
+
+bool Replicator::detect_loss(MonotonicTime now, ArchiveId node, Transfer& transfer) {
+  // A node that is paused reads the copy when it resumes.
+  if (!links_.get_link(node).is_responsive()) transfer.progress_time = now;
+  if (!transfer.has_passed_carrier) {
+    const Ack& ack = carrier_acks_[transfer.carrier];
+    transfer.progress_time = std::max(transfer.progress_time, ack.time);
+    transfer.has_passed_carrier = ack.send_time > transfer.send_time;
+  }
+  Channel& channel = get_channel(node);
+  if (const Ack& ack = channel.carrier_acks[transfer.carrier]; ack.send_time <= transfer.send_time)
+    transfer.progress_time = std::max(transfer.progress_time, ack.time);
+  const Ack& newest = channel.newest_ack;
+  if (newest.send_time <= transfer.send_time) return now >= std::max(transfer.progress_time, newest.time) + kAckTimeout;
+  return now >= transfer.progress_time + kReorderTolerance + 2 * (newest.time - newest.send_time);
+}
 
 void Replicator::add_block(MonotonicTime now, const Block& block) {
   const BlockKey key = get_key(block.header);
@@ -66,36 +86,75 @@ bool Replicator::can_send(const Copy& copy) const {
   return link.is_responsive() && link.pong->is_writable;
 }
 
-bool Replicator::needs_another_copy(MonotonicTime now, const Entry& entry) {
-  const auto is_expected = [&](const Copy& copy) {
-    const std::uint64_t generation = links_.get_link(copy.node).generation;
-    const MonotonicTime progress_time = std::max(copy.send_time, get_channel(copy.node).window.get_ack_time());
-    return can_send(copy) && copy.sent_generation == generation &&
-           (copy.acked_generation == generation || now < progress_time + kAckTimeout);
-  };
-  return now < entry.arrival_time + kMaxThirdCopyDelay ||
-         std::ranges::count_if(entry.copies, is_expected) < get_quorum_size();
+int Replicator::count_expected_copies(MonotonicTime now, const Entry& entry) {
+  return static_cast<int>(std::ranges::count_if(entry.copies, [&](const Copy& copy) {
+    const Channel& channel = get_channel(copy.node);
+    if (!can_send(copy)) return false;
+    if (copy.acked_generation == channel.generation) return true;
+    if (entry.has_lost_copy || copy.sent_generation != channel.generation) return false;
+    const auto transfer = channel.transfers.find(get_key(entry.block.header));
+    return transfer != channel.transfers.end() &&
+           now < std::max(transfer->second.progress_time, channel.window.get_ack_time()) + kAckTimeout;
+  }));
 }
 
 void Replicator::send_copies(MonotonicTime now, Queue::value_type& item) {
   auto& [order, entry] = item;
+  const int missing_count = get_quorum_size() - count_expected_copies(now, entry);
+  if (missing_count <= 0) return;
   const BlockKey key = get_key(entry.block.header);
-  for (Copy& copy : entry.copies) {
-    Channel& channel = get_channel(copy.node);
-    // A block that was queued again may still be in flight from before, perhaps with other content.
-    if (channel.first_waiting || copy.sent_generation == channel.generation || !can_send(copy) ||
-        !needs_another_copy(now, entry) || channel.window.has_request(key)) {
-      continue;
-    }
-    if (channel.window.is_full(now)) {
-      channel.first_waiting = order;
-      continue;
-    }
-    links_.send_message(copy.node, StoreRequest{entry.block, entry.checksum});
-    channel.window.add_request(key, get_queued_size(entry.block));
-    copy.sent_generation = channel.generation;
-    copy.send_time = now;
+  ArchiveIds targets;
+  ArchiveIds full_nodes;
+  for (const Copy& copy : entry.copies) {
+    const Channel& channel = get_channel(copy.node);
+    if (!can_send(copy) || copy.acked_generation == channel.generation || channel.transfers.contains(key)) continue;
+    (channel.first_waiting || channel.window.is_full(now) ? full_nodes : targets).push_back(copy.node);
   }
+  // Waiting for a window costs less than a second crossing of the link.
+  if (std::ssize(targets) < missing_count && !full_nodes.empty()) {
+    for (const ArchiveId node : full_nodes) {
+      std::optional<Queue::key_type>& first_waiting = get_channel(node).first_waiting;
+      first_waiting = first_waiting.value_or(order);
+    }
+    return;
+  }
+  if (targets.empty()) return;
+  if (entry.has_been_sent || now < entry.arrival_time + kMaxThirdCopyDelay) {
+    // The last node of a chain acks last, so its window is often still full when the others have opened.
+    std::ranges::copy_if(full_nodes, std::back_inserter(targets),
+                         [&](ArchiveId node) { return !get_channel(node).window.is_overfull(now); });
+  } else if (std::ssize(targets) > missing_count) {
+    std::ranges::sort(targets, {}, [&](ArchiveId node) { return get_channel(node).transfers.size(); });
+    targets.resize(missing_count);
+  }
+
+  const NodeId carrier = send_block(now, entry, targets);
+  resent_count_ += std::exchange(entry.has_been_sent, true) ? 1 : 0;
+  entry.has_lost_copy = false;
+  for (const ArchiveId node : targets) {
+    Channel& channel = get_channel(node);
+    channel.window.add_request(key, get_queued_size(entry.block));
+    channel.transfers[key] = {now, carrier, now};
+    find_copy(key, node)->sent_generation = channel.generation;
+    links_.mark_busy(node);
+  }
+}
+
+NodeId Replicator::send_block(MonotonicTime now, const Entry& entry, const ArchiveIds& targets) {
+  const BlockHeader& header = entry.block.header;
+  if (const auto peer =
+          entry.has_been_sent ? std::nullopt : listener_.prepare_carrier(now, header, now - entry.arrival_time)) {
+    network_.send({Role::kGateway, *peer},
+                  encode_forwarding_message(ForwardRequest{self_, targets, {{header}, entry.checksum}}));
+    return {Role::kGateway, *peer};
+  }
+  const ArchiveId node = choose_next_hop(now, links_, targets, header.camera);
+  const StoreRequest request{entry.block, entry.checksum};
+  sent_bytes_ += entry.block.media.size();
+  network_.send(to_node_id(node), targets.size() == 1
+                                      ? encode_message(request)
+                                      : encode_forwarding_message(ForwardRequest{self_, targets, request}));
+  return to_node_id(node);
 }
 
 void Replicator::resume_sending(MonotonicTime now, ArchiveId node) {
@@ -108,40 +167,98 @@ void Replicator::resume_sending(MonotonicTime now, ArchiveId node) {
 }
 
 Duration Replicator::get_queue_delay(MonotonicTime now, ArchiveId node) const {
-  const auto channel = channels_.find(node);
-  if (channel == channels_.end() || !channel->second.first_waiting) return {};
-  const auto first = queue_.lower_bound(*channel->second.first_waiting);
-  return first == queue_.end() ? Duration::zero() : now - first->second.arrival_time;
+  const auto entry = channels_.find(node);
+  if (entry == channels_.end() || entry->second.generation != links_.get_link(node).generation) return {};
+  const Channel& channel = entry->second;
+  const auto first = channel.first_waiting ? queue_.lower_bound(*channel.first_waiting) : queue_.end();
+  MonotonicTime oldest_time = first == queue_.end() ? now : first->second.arrival_time;
+  for (const auto& [key, transfer] : channel.transfers) {
+    if (transfer.carrier != to_node_id(node)) oldest_time = std::min(oldest_time, transfer.send_time);
+  }
+  return now - oldest_time;
 }
 
-Replicator::Copy* Replicator::find_sent_copy(const BlockKey& key, ArchiveId node) {
+Replicator::Entry* Replicator::find_entry(const BlockKey& key) {
   const auto position = positions_.find(key);
-  if (position == positions_.end()) return nullptr;
-  auto& copies = position->second->second.copies;
-  const auto copy = std::ranges::find(copies, node, &Copy::node);
-  return copy == copies.end() || copy->sent_generation != links_.get_link(node).generation ? nullptr : &*copy;
+  return position == positions_.end() ? nullptr : &position->second->second;
+}
+
+Replicator::Copy* Replicator::find_copy(const BlockKey& key, ArchiveId node) {
+  Entry* entry = find_entry(key);
+  if (entry == nullptr) return nullptr;
+  const auto copy = std::ranges::find(entry->copies, node, &Copy::node);
+  return copy == entry->copies.end() ? nullptr : &*copy;
+}
+
+void Replicator::cancel_transfer(MonotonicTime now, ArchiveId node, const BlockKey& key) {
+  Channel& channel = get_channel(node);
+  channel.window.remove_request(now, key, /*is_acked=*/false);
+  channel.transfers.erase(key);
+  if (Copy* copy = find_copy(key, node)) copy->sent_generation.reset();
+}
+
+template <typename Predicate>
+void Replicator::cancel_forwarded_transfers(MonotonicTime now, const Predicate& is_lost) {
+  for (const auto& entry : channels_) {
+    const ArchiveId node = entry.first;
+    Channel& channel = get_channel(node);
+    std::vector<BlockKey> keys;
+    for (auto& [key, transfer] : channel.transfers) {
+      if (transfer.carrier != to_node_id(node) && is_lost(node, transfer)) keys.push_back(key);
+    }
+    for (const BlockKey& key : keys) {
+      cancel_transfer(now, node, key);
+      if (Entry* queued = find_entry(key)) queued->has_lost_copy = true;
+    }
+  }
+}
+
+void Replicator::remove_carrier(MonotonicTime now, NodeId carrier) {
+  cancel_forwarded_transfers(now, [&](ArchiveId, const Transfer& transfer) { return transfer.carrier == carrier; });
+  next_retry_time_ = now;
+}
+
+void Replicator::handle_failure(MonotonicTime now, const ForwardFailure& failure) {
+  for (const ArchiveId node : failure.targets) {
+    if (!links_.is_peer(to_node_id(node))) continue;
+    const Channel& channel = get_channel(node);
+    const auto transfer = channel.transfers.find(failure.key);
+    if (transfer != channel.transfers.end() && transfer->second.carrier != to_node_id(node))
+      cancel_transfer(now, node, failure.key);
+  }
+  if (const auto position = positions_.find(failure.key); position != positions_.end())
+    send_copies(now, *position->second);
 }
 
 void Replicator::handle_reply(MonotonicTime now, ArchiveId node, const StoreReply& reply) {
-  auto& window = get_channel(node).window;
-  for (const BlockKey& key : reply.rejected) {
-    window.remove_request(now, key, false);
-    if (Copy* copy = find_sent_copy(key, node)) copy->sent_generation.reset();
-  }
+  for (const BlockKey& key : reply.rejected) cancel_transfer(now, node, key);
   for (const BlockKey& key : reply.conflicting) {
-    window.remove_request(now, key, false);
-    if (find_sent_copy(key, node) != nullptr) handle_conflict(key, node);
+    const Copy* copy = find_copy(key, node);
+    const bool was_sent = copy != nullptr && copy->sent_generation == get_channel(node).generation;
+    cancel_transfer(now, node, key);
+    if (was_sent) handle_conflict(key, node);
   }
-  for (const BlockKey& key : reply.durable) {
-    window.remove_request(now, key, true);
-    if (Copy* copy = find_sent_copy(key, node)) {
-      copy->acked_generation = copy->sent_generation;
-      positions_.at(key)->second.last_ack_time = now;
-    }
-    finish_if_saved(now, key);
-  }
+  for (const StoreAck& ack : reply.durable) handle_ack(now, node, ack);
   // A node that rejects blocks gets more only after kRetryInterval.
   if (reply.rejected.empty()) resume_sending(now, node);
+}
+
+// The ack may be for a copy that was given up as lost, or for an earlier block with the same key and other content.
+void Replicator::handle_ack(MonotonicTime now, ArchiveId node, const StoreAck& ack) {
+  Channel& channel = get_channel(node);
+  channel.window.remove_request(now, ack.key, /*is_acked=*/true);
+  if (const auto transfer = channel.transfers.extract(ack.key)) {
+    const MonotonicTime send_time = transfer.mapped().send_time;
+    const NodeId carrier = transfer.mapped().carrier;
+    for (Ack* newest : {&channel.newest_ack, &channel.carrier_acks[carrier], &carrier_acks_[carrier]}) {
+      if (send_time >= newest->send_time) *newest = {send_time, now};
+    }
+  }
+  Copy* copy = find_copy(ack.key, node);
+  if (copy == nullptr || find_entry(ack.key)->checksum != ack.checksum) return;
+  if (std::exchange(copy->acked_generation, channel.generation) != channel.generation)
+    find_entry(ack.key)->last_ack_time = now;
+  finish_if_saved(now, ack.key);
 }
 
 void Replicator::handle_conflict(const BlockKey& key, ArchiveId node) {
@@ -183,6 +300,7 @@ MonotonicTime Replicator::poll(MonotonicTime now) {
   if (now < next_retry_time_) return next_retry_time_;
   for (auto& [node, channel] : channels_) channel.first_waiting.reset();
   stalled_entries_.clear();
+  cancel_forwarded_transfers(now, [&](ArchiveId node, Transfer& transfer) { return detect_loss(now, node, transfer); });
   if (queue_.empty()) return kNever;
   next_retry_time_ = now + kRetryInterval;
   std::vector<BlockKey> saved_keys;
@@ -205,6 +323,8 @@ MonotonicTime Replicator::poll(MonotonicTime now) {
 void Replicator::visit_metrics(const MetricVisitor& visitor) const {
   visitor("archive_blocks_saved_total", static_cast<double>(saved_count_));
   visitor("archive_blocks_dropped_total", static_cast<double>(dropped_count_));
+  visitor("archive_blocks_resent_total", static_cast<double>(resent_count_));
+  visitor("archive_bytes_sent_total", static_cast<double>(sent_bytes_));
   const auto lacks_quorum = [&](const auto& entry) {
     return poll_time_ < entry.second + kCameraTimeout &&
            std::ranges::count_if(links_.get_placement().list_replicas(entry.first),

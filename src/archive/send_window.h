@@ -14,13 +14,15 @@ class SendWindow {
  public:
   // With `added_bytes` more in flight.
   [[nodiscard]] bool is_full(MonotonicTime now, std::size_t added_bytes = 0) const {
-    return static_cast<double>(in_flight_bytes_ + added_bytes) >=
-           std::min(double{kMinBytes} + get_acked_bytes(now), kMaxBytes);
+    return static_cast<double>(in_flight_bytes_ + added_bytes) >= get_size_bytes(now);
   }
-  [[nodiscard]] bool has_request(const Key& key) const { return in_flight_.contains(key); }
+  // Whether twice the window is in flight.
+  [[nodiscard]] bool is_overfull(MonotonicTime now) const {
+    return static_cast<double>(in_flight_bytes_) >= 2 * get_size_bytes(now);
+  }
   [[nodiscard]] MonotonicTime get_ack_time() const { return ack_time_; }
 
-  // Requires !has_request(key).
+  // Requires that `key` is not in flight.
   void add_request(const Key& key, std::size_t size_bytes) {
     in_flight_[key] = size_bytes;
     in_flight_bytes_ += size_bytes;
@@ -39,6 +41,9 @@ class SendWindow {
   static constexpr Duration kHorizon = 400ms;
   static constexpr double kMaxBytes = 64 << 20;
 
+  [[nodiscard]] double get_size_bytes(MonotonicTime now) const {
+    return std::min(double{kMinBytes} + get_acked_bytes(now), kMaxBytes);
+  }
   [[nodiscard]] double get_acked_bytes(MonotonicTime now) const {
     return acked_bytes_ * std::exp(to_seconds(ack_time_ - now) / to_seconds(kHorizon));
   }

@@ -67,12 +67,16 @@ std::string read_credential(const TomlTable& keys, std::string_view key) try {
   keys.throw_error(key, "must be in quotes");
 }
 
+Position read_position(const TomlTable& table) {
+  const auto [x_m, y_m] =
+      table.require("position_m", table.find_pair("position_m", -kMaxCoordinateMetres, kMaxCoordinateMetres));
+  return {x_m, y_m};
+}
+
 void read_radio(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
   const TomlTable table = root.get_table("radio");
   config.radio.listen_address = read_address(table, "listen");
-  const auto [x_m, y_m] =
-      table.require("position_m", table.find_pair("position_m", -kMaxCoordinateMetres, kMaxCoordinateMetres));
-  config.mesh = {{x_m, y_m}, read_key(keys, "mesh_key"), read_protocol_options(root.get_table("protocol"))};
+  config.mesh = {read_position(table), read_key(keys, "mesh_key"), read_protocol_options(root.get_table("protocol"))};
   if (keys.has_key("accepted_mesh_key")) config.mesh.accepted_mesh_key = read_key(keys, "accepted_mesh_key");
   if (const auto rate = table.find_number("rate_mbit_s", 0.001, 1e7))
     config.mesh.max_rate = {std::llround(*rate * 1e6)};
@@ -337,7 +341,12 @@ NodeConfig load_node_config(const fs::path& path) {
   if (role == Role::kCamera || role == Role::kArchive) {
     config.data_directory = root.require("data_directory", root.find_path("data_directory"));
   }
-  if (role != Role::kArchive) read_radio(root, keys, config);
+  config.is_viewer_gateway = role == Role::kGateway && root.has_key("viewer_gateway");
+  if (config.is_viewer_gateway) {
+    if (root.has_key("radio")) root.throw_error("radio", "conflicts with [viewer_gateway], which has no radio");
+    config.mesh.position = read_position(root.get_table("viewer_gateway"));
+  }
+  if (config.has_radio()) read_radio(root, keys, config);
   if (is_wired(role)) read_wired(root, keys, config);
   if (role == Role::kCamera) read_camera(root, keys, config);
   if (role == Role::kGateway) read_gateway(root, keys, config);

@@ -53,6 +53,8 @@ struct NodeConfig {
   // Relays, cameras and gateways.
   MeshConfig mesh;
   RadioConfig radio;
+  // A gateway without a radio. Of the two fields above, it has only mesh.position.
+  bool is_viewer_gateway = false;
   // Cameras and archive nodes.
   std::filesystem::path data_directory;
   // Gateways and archive nodes.
@@ -69,6 +71,7 @@ struct NodeConfig {
   // Archive nodes. The loader derives archive_count, index_path and placement.
   ArchiveConfig archive;
 
+  [[nodiscard]] bool has_radio() const { return ridgeline::has_radio(id.role) && !is_viewer_gateway; }
   // Counts this node, its wired peers and the retired nodes.
   [[nodiscard]] std::uint32_t count_wired_nodes(Role role) const;
 };

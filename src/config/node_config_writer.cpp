@@ -213,7 +213,9 @@ NodeConfigText format_node_config(const NodeConfig& config) {
   if (role != Role::kRelay && !config.data_directory.empty()) {
     files.root.insert("data_directory", config.data_directory.string());
   }
-  if (role != Role::kArchive) add_radio(config, files);
+  if (config.has_radio()) add_radio(config, files);
+  if (const Position position = config.mesh.position; config.is_viewer_gateway)
+    files.root.insert("viewer_gateway", toml::table{{"position_m", toml::array{position.x_m, position.y_m}}});
   if (is_wired(role)) add_wired(config.wired, files);
   if (role == Role::kCamera) add_camera(config, files);
   if (role == Role::kGateway) add_gateway(config, files);

@@ -41,6 +41,11 @@ std::span<const LiveBlock> BlockCache::get_blocks(MonotonicTime now, Duration lo
   return {start == blocks_.rend() ? blocks_.begin() : std::prev(start.base()), blocks_.end()};
 }
 
+const LiveBlock* BlockCache::find_block(BlockId id) const {
+  const auto position = std::ranges::find(blocks_, id, get_id);
+  return position == blocks_.end() ? nullptr : &*position;
+}
+
 BlockId BlockCache::get_next_block() const {
   return blocks_.empty() ? BlockId{} : blocks_.back().block.header.id.get_successor();
 }

@@ -48,6 +48,8 @@ class BlockCache {
 
   // The blocks from the last keyframe block that is certainly older than `lookback`; all if there is none.
   [[nodiscard]] std::span<const LiveBlock> get_blocks(MonotonicTime now, Duration lookback) const;
+  // Null if it is absent.
+  [[nodiscard]] const LiveBlock* find_block(BlockId id) const;
   // The successor of the newest block; {0, 0} if the cache is empty.
   [[nodiscard]] BlockId get_next_block() const;
 

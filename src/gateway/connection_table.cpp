@@ -46,6 +46,7 @@ void ConnectionTable::open_connection(MonotonicTime now, NodeId node) {
   if (node.role != Role::kViewer && !services_.monitor.is_peer(node)) return;
   Connection& connection = connections_.try_emplace(node, now, node, services_, counters_).first->second;
   if (connection.subscriber.is_peer()) {
+    services_.monitor.record_connection(node.index);
     connection.ack_sender.send_heartbeat(now, services_.network, node);
     services_.hub.add_peer(connection.subscriber);
   } else {
@@ -182,7 +183,8 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
 
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat) {
   const GatewayId peer = connection.subscriber.get_node().index;
-  services_.monitor.record_heartbeat(now, peer, heartbeat.health);
+  services_.monitor.record_heartbeat(now, peer, heartbeat.health, now - heartbeat.receiver_time);
+  services_.uplink.record_peer_state(now, peer, heartbeat.health.save_state);
   // The peer's bound of this gateway's clock lags by the delay toward it.
   connection.subscriber.record_round_trip(std::max(0us, now - heartbeat.receiver_time));
   services_.uplink.record_peer_heartbeat(peer, heartbeat.receiver_time);
@@ -198,11 +200,6 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
     if (report.status) services_.receiver.observe_epoch(report.camera, report.status->status.next_block.epoch);
   }
   for (const PinReport& pin : update.pins) services_.hub.update_watched(now, pin.camera);
-  return true;
-}
-
-bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const SaveLag& message) {
-  services_.uplink.record_peer_lag(now, connection.subscriber.get_node().index, message.lag);
   return true;
 }
 
@@ -231,13 +228,12 @@ void ConnectionTable::queue_updates(MonotonicTime now, Connection& connection,
 void ConnectionTable::send_peer_heartbeat(MonotonicTime now, Connection& connection) {
   const Subscriber& peer = connection.subscriber;
   connection.heartbeat_time = now + PeerMonitor::kIdleInterval;
-  services_.network.send(peer.get_node(),
-                         encode_peer_message(PeerHeartbeat{
-                             now, peer.convert_time(now), services_.monitor.make_health(now, peer.get_node().index),
-                             std::exchange(connection.unsent_update, {}), services_.clock.get_own_clock().get_utc(now),
-                             services_.monitor.get_self().info}));
-  if (const std::optional<Duration> lag = services_.uplink.find_reported_lag(now))
-    services_.network.send(peer.get_node(), encode_peer_message(SaveLag{*lag}));
+  GatewayHealth health = services_.monitor.make_health(now, peer.get_node().index);
+  health.save_state = services_.uplink.get_save_state(now);
+  services_.network.send(
+      peer.get_node(), encode_peer_message(PeerHeartbeat{
+                           now, peer.convert_time(now), std::move(health), std::exchange(connection.unsent_update, {}),
+                           services_.clock.get_own_clock().get_utc(now), services_.monitor.get_self().info}));
 }
 
 void ConnectionTable::send_viewer_heartbeats() {

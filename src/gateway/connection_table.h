@@ -81,7 +81,6 @@ class ConnectionTable {
   bool handle_content(MonotonicTime now, Connection& connection, const SubscribeRelayed& message);
   bool handle_content(MonotonicTime now, Connection& connection, const WatcherCount& message);
   bool handle_content(MonotonicTime now, Connection& connection, const PeerHeartbeat& heartbeat);
-  bool handle_content(MonotonicTime now, Connection& connection, const SaveLag& message);
   void defer_subscription(Connection& connection, const WaitingSubscription& subscription);
   void update_reply_budget(MonotonicTime now, Connection& connection);
   void expire_connection(MonotonicTime now, NodeId node);

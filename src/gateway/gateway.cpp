@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/connection_table.h"
+#include "gateway/null_receiver.h"
 #include "gateway/peer_router.h"
 #include "gateway/radio/camera_session.h"
 
@@ -36,11 +37,12 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       : router(context, config.gateway_count, *this),
         clock(*context.wall_clock, config.gateway_count + config.archive_count - config.retired_nodes.size(),
               config.gateway_count - std::ranges::count(config.retired_nodes, Role::kGateway, &NodeId::role)),
-        receiver(make_receiver(replace_wall_clock(context, clock), config.mesh, *this)),
+        receiver(config.has_radio ? make_receiver(replace_wall_clock(context, clock), config.mesh, *this)
+                                  : std::make_unique<NullReceiver>()),
         archive(make_archive_client(replace_network(context, router),
                                     {.archive_count = config.archive_count, .placement = config.placement}, *this)),
-        monitor(context, config.mesh.position, config.gateway_count, config.archive_count, config.retired_nodes,
-                *receiver),
+        monitor(context, config.mesh.position, config.has_radio, config.gateway_count, config.archive_count,
+                config.retired_nodes, *receiver),
         directory(context.id.index, monitor),
         hub(context, config.gateway_count, directory, monitor, *receiver),
         connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock, uplink}),
@@ -121,8 +123,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
  private:
   void handle_connected(MonotonicTime now, NodeId node) override {
+    archive->handle_connected(now, node);
     if (node.role == Role::kArchive) {
-      archive->handle_connected(now, node);
       if (peer_extension != nullptr) peer_extension->handle_archive_connected(node);
       return;
     }
@@ -132,14 +134,15 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   }
 
   void handle_disconnected(MonotonicTime now, NodeId node) override {
-    if (node.role == Role::kArchive) return archive->handle_disconnected(now, node);
-    connections.close_connection(now, node);
+    archive->handle_disconnected(now, node);
+    if (node.role != Role::kArchive) connections.close_connection(now, node);
   }
 
   void handle_message(MonotonicTime now, NodeId node, const Message& message) override {
     if (peer_extension != nullptr && monitor.is_peer(node) && peer_extension->handle_peer_message(node, message))
       return;
     if (monitor.is_peer(node) && steering.handle_peer_message(now, node.index, message)) return;
+    if (monitor.is_peer(node) && archive->handle_forwarding_message(now, message)) return;
     if (node.role != Role::kArchive) return connections.handle_message(now, node, message);
     monitor.record_input(now, node);
     if (peer_extension != nullptr && peer_extension->handle_archive_message(message)) return;
@@ -224,6 +227,14 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void handle_stored_epoch(MonotonicTime /*now*/, CameraId camera, std::uint32_t epoch) override {
     receiver->observe_epoch(camera, epoch);
+  }
+
+  std::optional<GatewayId> prepare_carrier(MonotonicTime now, const BlockHeader& header, Duration age) override {
+    return hub.prepare_carrier(now, header, age);
+  }
+
+  [[nodiscard]] std::optional<SharedBytes> find_live_media(const BlockHeader& header) const override {
+    return hub.find_live_media(header);
   }
 
   void update_clock(MonotonicTime now, const std::vector<ArchiveHealth>& archives, bool can_save) {
@@ -383,11 +394,13 @@ std::optional<UtcTime> Gateway::find_confirmed_utc(MonotonicTime now) const {
 }
 
 HealthSnapshot Gateway::get_health(MonotonicTime now) const {
+  const bool has_radio = implementation_->monitor.has_radio();
   HealthSnapshot health{.is_ready = implementation_->is_ready,
-                        .is_radio_working = implementation_->receiver->is_radio_working(now),
+                        .is_radio_working = !has_radio || implementation_->receiver->is_radio_working(now),
                         .is_isolated = implementation_->monitor.get_viewer_heartbeat().is_isolated,
                         .peers = implementation_->monitor.get_peers(),
                         .viewer_connection_count = implementation_->connections.count_viewers()};
+  health.has_radio = has_radio;
   health.self = implementation_->monitor.get_self();
   for (const ArchiveHealth& archive : implementation_->archive->get_health(now)) {
     health.archives.push_back({archive.node, archive.is_reachable, archive, archive.info});

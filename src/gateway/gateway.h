@@ -22,6 +22,8 @@ struct GatewayConfig {
   // The counts include these gateways and archive nodes, which are gone.
   std::set<NodeId> retired_nodes;
   archive::PlacementConfig placement;
+  // False for a viewer gateway, which serves the video that others decode. Of `mesh`, it uses only the position.
+  bool has_radio = true;
 };
 
 // Lets another layer exchange its own messages with the peer gateways and the archive nodes. They have no body.
@@ -39,7 +41,7 @@ class PeerExtension {
 };
 
 // Joins the radio side to the archive, the peer gateways and the viewers. Holds only soft state.
-// Uses context.radio, context.network and context.wall_clock. Call poll() after any set_ method.
+// Uses context.network, context.wall_clock and any context.radio. Call poll() after any set_ method.
 class Gateway final : public Node {
  public:
   Gateway(const NodeContext& context, const GatewayConfig& config,

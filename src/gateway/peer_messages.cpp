@@ -3,10 +3,14 @@
 #include "wire/message_codec.h"
 
 namespace ridgeline {
+
+template <>
+inline constexpr SaveState kLastEnumValue<SaveState> = SaveState::kTooSlow;
+
 namespace {
 
 // Lower types belong to the viewer protocol, which shares the connection.
-constexpr MessageFormat kPeerFormat{.version = 2, .first_type = 128};
+constexpr MessageFormat kPeerFormat{.version = 3, .first_type = 128};
 
 }  // namespace
 

@@ -83,21 +83,29 @@ struct DirectoryUpdate {
 // Keeps a PeerHeartbeat within kMaxMessageHeaderBytes.
 inline constexpr std::size_t kMaxReportsPerUpdate = 1000;
 
-// What the failure detectors of two gateways tell each other.
-struct PeerHealth {
+// How the sender's blocks are saved; see UplinkMonitor.
+enum class SaveState : std::uint8_t { kNormal, kNoQuorum, kLagging, kTooSlow };
+
+// What a gateway tells a peer about itself, and about the path between them.
+struct GatewayHealth {
+  bool has_radio = true;
   bool is_radio_working = false;
+  bool is_isolated = false;
   // The sender needs a heartbeat every PeerMonitor::kInterval.
   bool is_monitoring = false;
+  SaveState save_state = SaveState::kNormal;
   Position position;
   // The peers whose heartbeats are overdue at the sender.
   std::vector<GatewayId> suspects;
+  // How long the receiver's latest heartbeat was queued on its way to the sender.
+  Duration queue_delay{};
 };
 
 struct PeerHeartbeat {
   // The send time on the sender's clock, which all times in `update` use, and a lower bound of it on the receiver's.
   MonotonicTime sender_time;
   MonotonicTime receiver_time;
-  PeerHealth health;
+  GatewayHealth health;
   DirectoryUpdate update;
   // The sender's own wall clock at `sender_time`.
   UtcTime sender_utc;
@@ -115,17 +123,7 @@ struct WatcherCount {
   std::uint8_t count = 1;
 };
 
-// Accompanies the heartbeats while the sender's blocks are saved late or not at all; see UplinkMonitor.
-struct SaveLag {
-  // The values that are sent. Any other below kTooSlow means kLagging.
-  static constexpr Duration kNoQuorum = 500ms;
-  static constexpr Duration kLagging = 1s;
-  static constexpr Duration kTooSlow = 1500ms;
-
-  Duration lag{};
-};
-
-using PeerMessage = std::variant<PeerHeartbeat, SubscribeRelayed, WatcherCount, SaveLag>;
+using PeerMessage = std::variant<PeerHeartbeat, SubscribeRelayed, WatcherCount>;
 
 Message encode_peer_message(const PeerMessage& message);
 // Empty if `message` is malformed, or has another version or type.

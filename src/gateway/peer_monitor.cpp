@@ -38,16 +38,19 @@ bool PeerMonitor::Peer::is_reachable(MonotonicTime now) const {
   return is_connected && now - get_silence_start() < kSilenceTimeout;
 }
 
-PeerMonitor::PeerMonitor(const NodeContext& context, Position position, std::uint32_t gateway_count,
+PeerMonitor::PeerMonitor(const NodeContext& context, Position position, bool has_radio, std::uint32_t gateway_count,
                          std::uint32_t archive_count, std::set<NodeId> retired_nodes, CameraReceiver& receiver)
     : self_(context.id.index),
       position_(position),
+      has_radio_(has_radio),
       get_node_info_(context.get_node_info),
       boot_time_(context.boot_time),
       receiver_(receiver),
       peers_(gateway_count),
       archive_input_times_(archive_count, kDistantPast),
-      retired_nodes_(std::move(retired_nodes)) {}
+      retired_nodes_(std::move(retired_nodes)) {
+  if (!has_radio) viewer_gateways_.insert(self_);
+}
 
 void PeerMonitor::record_input(MonotonicTime now, NodeId node) {
   last_input_time_ = now;
@@ -55,12 +58,20 @@ void PeerMonitor::record_input(MonotonicTime now, NodeId node) {
   if (node.role == Role::kArchive && node.index < archive_input_times_.size()) archive_input_times_[node.index] = now;
 }
 
-void PeerMonitor::record_heartbeat(MonotonicTime now, GatewayId gateway, const PeerHealth& health) {
+void PeerMonitor::record_heartbeat(MonotonicTime now, GatewayId gateway, const GatewayHealth& health, Duration age) {
   Peer& peer = peers_[gateway];
   peer.is_connected = true;
-  peer.is_radio_working = health.is_radio_working;
-  peer.monitors_self = health.is_monitoring;
-  const double distance_m = std::hypot(health.position.x_m - position_.x_m, health.position.y_m - position_.y_m);
+  peer.health = health;
+  peer.inbound_path.add_sample(now, age);
+  if (health.has_radio) {
+    viewer_gateways_.erase(gateway);
+  } else {
+    viewer_gateways_.insert(gateway);
+  }
+  // A viewer gateway shares no relays with a radio gateway, and must not displace one that does.
+  const double distance_m = has_radio_ && !health.has_radio
+                                ? HUGE_VAL
+                                : std::hypot(health.position.x_m - position_.x_m, health.position.y_m - position_.y_m);
   if (std::exchange(peer.distance_m, distance_m) != distance_m) find_near_peers();
   for (const GatewayId suspect : health.suspects) monitor_peer(now, suspect);
 }
@@ -176,7 +187,7 @@ void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
   Peer& peer = peers_[gateway];
   const bool is_reachable = peer.is_reachable(now);
   if (is_reachable) peer.is_unreachable = false;
-  if (is_reachable && peer.is_radio_working) {
+  if (is_reachable && (peer.health.is_radio_working || !peer.health.has_radio)) {
     peer.is_retracted = false;
     return;
   }
@@ -186,18 +197,49 @@ void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
       is_reachable || !peer.is_connected || last_input_time_ - peer.get_silence_start() >= kWitnessMargin;
   if (peer.is_retracted || !has_evidence || is_offline_) return;
   peer.is_retracted = true;
-  receiver_.retract_gateway(now, gateway);
+  if (peer.health.has_radio) receiver_.retract_gateway(now, gateway);
 }
 
-PeerHealth PeerMonitor::make_health(MonotonicTime now, GatewayId receiver) const {
+std::vector<GatewayId> PeerMonitor::list_reported_suspects(MonotonicTime now) const {
   // A gateway that has just started, resumed or been cut off suspects everyone.
-  const bool is_reliable = !is_in_grace_period(now) && !viewer_heartbeat_.is_isolated;
-  return {receiver_.is_radio_working(now), peers_[receiver].monitoring_start_time != kNever, position_,
-          is_reliable ? suspects_ : std::vector<GatewayId>()};
+  return is_in_grace_period(now) || viewer_heartbeat_.is_isolated ? std::vector<GatewayId>() : suspects_;
+}
+
+GatewayHealth PeerMonitor::make_health(MonotonicTime now, GatewayId receiver) const {
+  return {.has_radio = has_radio_,
+          .is_radio_working = receiver_.is_radio_working(now),
+          .is_isolated = viewer_heartbeat_.is_isolated,
+          .is_monitoring = peers_[receiver].monitoring_start_time != kNever,
+          .position = position_,
+          .suspects = list_reported_suspects(now),
+          .queue_delay = peers_[receiver].inbound_path.get_queue_delay(now)};
+}
+
+std::optional<GatewayId> PeerMonitor::find_distributor(CameraId camera, std::optional<GatewayId> source) const {
+  if (viewer_gateways_.empty()) return std::nullopt;
+  const auto is_cut_off = [&](bool is_isolated, const std::vector<GatewayId>& suspects) {
+    return is_isolated || std::ranges::count(suspects, source) > 0;
+  };
+  std::vector<ViewerGateway> gateways;
+  for (const GatewayId gateway : viewer_gateways_) {
+    const Peer& peer = peers_[gateway];
+    if (gateway == self_) {
+      gateways.push_back(
+          {self_, position_, is_cut_off(viewer_heartbeat_.is_isolated, list_reported_suspects(last_poll_time_))});
+    } else if (peer.is_connected && !peer.is_unreachable) {
+      gateways.push_back({gateway, peer.health.position, is_cut_off(peer.health.is_isolated, peer.health.suspects)});
+    }
+  }
+  // A radio gateway can do without them.
+  if (has_radio_) std::erase_if(gateways, [](const ViewerGateway& gateway) { return gateway.is_cut_off; });
+  const Position source_position = source == self_                     ? position_
+                                   : source && *source < peers_.size() ? peers_[*source].health.position
+                                                                       : Position{};
+  return choose_distributor(self_, position_, camera, source_position, gateways);
 }
 
 bool PeerMonitor::needs_frequent_heartbeats(GatewayId gateway) const {
-  return peers_[gateway].monitors_self || peers_[gateway].monitoring_start_time != kNever;
+  return peers_[gateway].health.is_monitoring || peers_[gateway].monitoring_start_time != kNever;
 }
 
 int PeerMonitor::count_monitored_peers() const {
@@ -217,7 +259,8 @@ std::vector<GatewayId> PeerMonitor::list_working_peers(MonotonicTime now) const 
   std::vector<GatewayId> gateways;
   for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
     const Peer& peer = peers_[gateway];
-    if (peer.is_radio_working && now - peer.last_input_time < kCongestedSilenceTimeout) gateways.push_back(gateway);
+    if (peer.health.is_radio_working && now - peer.last_input_time < kCongestedSilenceTimeout)
+      gateways.push_back(gateway);
   }
   return gateways;
 }

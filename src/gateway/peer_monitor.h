@@ -4,6 +4,8 @@
 #include <set>
 #include <vector>
 
+#include "core/path_estimator.h"
+#include "gateway/distribution.h"
 #include "gateway/peer_messages.h"
 #include "gateway/snapshots.h"
 #include "wire/viewer_messages.h"
@@ -22,12 +24,14 @@ class PeerMonitor {
   // Between the heartbeats of other peers.
   static constexpr Duration kIdleInterval = 1s;
 
-  PeerMonitor(const NodeContext& context, Position position, std::uint32_t gateway_count, std::uint32_t archive_count,
-              std::set<NodeId> retired_nodes, CameraReceiver& receiver);
+  PeerMonitor(const NodeContext& context, Position position, bool has_radio, std::uint32_t gateway_count,
+              std::uint32_t archive_count, std::set<NodeId> retired_nodes, CameraReceiver& receiver);
 
   // For any message from a gateway or an archive node.
   void record_input(MonotonicTime now, NodeId node);
-  void record_heartbeat(MonotonicTime now, GatewayId gateway, const PeerHealth& health);
+  // `age` is an upper bound on the time that the heartbeat took.
+  void record_heartbeat(MonotonicTime now, GatewayId gateway, const GatewayHealth& health, Duration age);
+  void record_connection(GatewayId gateway) { peers_[gateway].inbound_path = {}; }
   void record_info(GatewayId gateway, const NodeInfo& info) { peers_[gateway].info = info; }
   void record_disconnection(GatewayId gateway);
   // This gateway is new or removed, and some peer does not accept it. It is isolated until the refusals stop.
@@ -46,7 +50,7 @@ class PeerMonitor {
   // Whether a peer has become a suspect since the last call, which all others must be told.
   [[nodiscard]] bool take_new_suspicion() { return std::exchange(has_new_suspect_, false); }
 
-  [[nodiscard]] PeerHealth make_health(MonotonicTime now, GatewayId receiver) const;
+  [[nodiscard]] GatewayHealth make_health(MonotonicTime now, GatewayId receiver) const;
   [[nodiscard]] bool needs_frequent_heartbeats(GatewayId gateway) const;
   [[nodiscard]] int count_monitored_peers() const;
   // Whether it has missed three heartbeats.
@@ -57,6 +61,11 @@ class PeerMonitor {
   // Whether it hears no wired node, or is in the grace period.
   [[nodiscard]] bool is_interrupted(MonotonicTime now) const { return is_offline_ || is_in_grace_period(now); }
   [[nodiscard]] bool is_peer(NodeId node) const;
+  [[nodiscard]] bool has_radio() const { return has_radio_; }
+  // As last reported.
+  [[nodiscard]] const GatewayHealth& get_health(GatewayId peer) const { return peers_[peer].health; }
+  // See choose_distributor(). `source` is the gateway that decodes `camera`, which may be this one.
+  [[nodiscard]] std::optional<GatewayId> find_distributor(CameraId camera, std::optional<GatewayId> source) const;
   // Whether `gateway` is a peer that is unreachable or has lost its radio.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
   // The peers with a working radio that have been heard in the last seconds, however badly the link works.
@@ -80,14 +89,14 @@ class PeerMonitor {
     MonotonicTime monitoring_end_time = kDistantPast;
     double distance_m = HUGE_VAL;
     bool is_near = true;
-    bool monitors_self = false;
     bool is_suspect = false;
     // A heartbeat has arrived on the current connection.
     bool is_connected = false;
-    bool is_radio_working = false;
     bool is_unreachable = false;
     // Initially set: there is nothing to retract before a peer has worked.
     bool is_retracted = true;
+    GatewayHealth health;
+    PathEstimator inbound_path;
     NodeInfo info;
 
     // From when its silence counts.
@@ -103,6 +112,7 @@ class PeerMonitor {
   [[nodiscard]] bool reaches_archive_majority(MonotonicTime now) const;
   [[nodiscard]] bool is_in_minority(MonotonicTime now) const;
   [[nodiscard]] bool may_hide_saving_gateway(MonotonicTime now) const;
+  [[nodiscard]] std::vector<GatewayId> list_reported_suspects(MonotonicTime now) const;
   void find_near_peers();
   void update_monitoring(MonotonicTime now);
   void update_isolation(MonotonicTime now);
@@ -110,11 +120,14 @@ class PeerMonitor {
 
   GatewayId self_;
   Position position_;
+  bool has_radio_;
   std::function<NodeInfo()> get_node_info_;
   MonotonicTime boot_time_;
   CameraReceiver& receiver_;
   // By gateway ID. The entry of this gateway has only `outage_time`.
   std::vector<Peer> peers_;
+  // Those known to have no radio, which may include this one.
+  std::set<GatewayId> viewer_gateways_;
   std::vector<GatewayId> suspects_;
   bool has_new_suspect_ = false;
   // By archive ID.

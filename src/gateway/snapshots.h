@@ -56,6 +56,7 @@ struct WiredNodeSnapshot {
 struct HealthSnapshot {
   // Camera handshakes are answered.
   bool is_ready = false;
+  // True for a gateway that has no radio.
   bool is_radio_working = false;
   // As in GatewayHeartbeat.
   bool is_isolated = false;
@@ -63,6 +64,7 @@ struct HealthSnapshot {
   std::vector<WiredNodeSnapshot> archives;
   int viewer_connection_count = 0;
   WiredNodeSnapshot self;
+  bool has_radio = true;
 };
 
 }  // namespace ridgeline

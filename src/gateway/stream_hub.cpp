@@ -9,6 +9,9 @@ using Audience = StreamBuffer::Audience;
 
 // Long enough to connect to a gateway. A dark camera's viewers cross a partition at most this often.
 constexpr Duration kSuggestionInterval = 1s;
+// A block goes around a viewer gateway that would delay its saving by more. The queue toward that gateway is also the
+// longest on a busy uplink, where the detour doubles the load, so this is generous.
+constexpr Duration kMaxCarrierDelay = 1s;
 
 const SubscriptionOptions& get_options(const Subscriber& subscriber, CameraId camera) {
   return subscriber.get_subscriptions().at(camera).options;
@@ -68,6 +71,12 @@ void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subsc
   if (!subscriber.is_peer()) {
     if (camera.location) subscriber.send_location(request.camera, *camera.location);
     notify_viewers(now, request.camera, camera);
+  }
+  // A gateway that takes over a camera from a peer must not fetch again what that peer has had from the source.
+  if (!camera.upstream && kind == Subscriber::Kind::kRelayedPeer && !monitor_.has_radio()) {
+    camera.upstream = {.camera = request.camera,
+                       .id = ++last_upstream_id_,
+                       .first_blocks = {request.positions.main.block, request.positions.substream.block}};
   }
   update_upstream(request.camera, camera, request.lookback);
   update_popularity(camera);
@@ -231,6 +240,28 @@ void StreamHub::handle_source_change(CameraId id) {
   router_.send_requests(*entry->second.upstream, entry->second.buffers, kLiveDeadline);
 }
 
+std::optional<GatewayId> StreamHub::prepare_carrier(MonotonicTime now, const BlockHeader& header, Duration age) {
+  const auto entry = cameras_.find(header.camera);
+  if (entry == cameras_.end()) return std::nullopt;
+  for (Subscriber* subscriber : entry->second.subscribers) {
+    if (!subscriber->is_peer()) continue;
+    const GatewayId peer = subscriber->get_node().index;
+    const GatewayHealth& health = monitor_.get_health(peer);
+    // A radio gateway would spend its own uplink on the copy.
+    if (health.has_radio || monitor_.is_suspect(peer) || health.queue_delay > kMaxCarrierDelay) continue;
+    if (age + health.queue_delay <= kMaxCarrierDelay) subscriber->expedite_block(now, header);
+    if (subscriber->has_sent_block(header)) return peer;
+  }
+  return std::nullopt;
+}
+
+std::optional<SharedBytes> StreamHub::find_live_media(const BlockHeader& header) const {
+  const auto entry = cameras_.find(header.camera);
+  const LiveBlock* live =
+      entry == cameras_.end() ? nullptr : entry->second.buffers.main.get_cache().find_block(header.id);
+  return live == nullptr ? std::nullopt : std::optional(live->block.media);
+}
+
 void StreamHub::update_watched(MonotonicTime now, CameraId id) {
   const std::optional<bool> is_pinned = directory_.find_pin(id);
   if (is_pinned.has_value()) receiver_.set_pinned(id, *is_pinned);
@@ -246,13 +277,20 @@ void StreamHub::update_watched(MonotonicTime now, CameraId id) {
       now, id, entry != cameras_.end() && std::ranges::any_of(entry->second.kinds, requests_substream));
 }
 
+std::optional<GatewayId> StreamHub::choose_location(CameraId camera) const {
+  if (!monitor_.has_radio()) return std::nullopt;
+  const std::optional<GatewayId> source = directory_.get_record(camera).find_gateway();
+  const std::optional<GatewayId> distributor = monitor_.find_distributor(camera, source);
+  return distributor ? distributor : source;
+}
+
 void StreamHub::notify_viewers(MonotonicTime now, CameraId id, Camera& camera, std::optional<GatewayId> suggestion) {
   std::optional<GapCause> cause = directory_.find_stall_cause(now, id);
   if (!cause && directory_.is_video_withheld(now, id)) cause = GapCause::kCongestion;
   // A viewer may reach a peer that this gateway does not, and only it can tell a partition from a failure.
   const bool may_be_elsewhere = (cause == GapCause::kNoRoute || cause == GapCause::kGatewayFailover) &&
                                 !monitor_.get_viewer_heartbeat().unreachable_gateways.empty();
-  const std::optional<GatewayId> location = may_be_elsewhere ? std::nullopt : directory_.get_record(id).find_gateway();
+  const std::optional<GatewayId> location = may_be_elsewhere ? std::nullopt : choose_location(id);
   const bool has_moved = std::exchange(camera.location, location) != location && location;
   if (!cause && !has_moved) return;
   for (Subscriber* subscriber : camera.subscribers) {

@@ -31,6 +31,10 @@ class StreamHub final : public Directory::Listener {
   void handle_peer_media(MonotonicTime now, GatewayId peer, const StreamMedia& message);
   void handle_source_change(CameraId camera) override;
 
+  // As in ArchiveClient::Listener.
+  [[nodiscard]] std::optional<GatewayId> prepare_carrier(MonotonicTime now, const BlockHeader& header, Duration age);
+  [[nodiscard]] std::optional<SharedBytes> find_live_media(const BlockHeader& header) const;
+
   // Tells the receiver, and at the next poll the peers that `camera` is fetched from, how many watch it.
   void update_watched(MonotonicTime now, CameraId camera);
   // Sends stall notices and locations, and discards what is too old to be of use.
@@ -70,6 +74,8 @@ class StreamHub final : public Directory::Listener {
   void forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block);
   void add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame);
   static void replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer, Duration lookback);
+  // Where the viewers of `camera` should subscribe. Empty if they should stay.
+  [[nodiscard]] std::optional<GatewayId> choose_location(CameraId camera) const;
   // `suggestion` is where viewers should look for a camera that may have moved to an unreachable peer.
   void notify_viewers(MonotonicTime now, CameraId id, Camera& camera, std::optional<GatewayId> suggestion = {});
   [[nodiscard]] std::optional<GatewayId> take_suggestion(MonotonicTime now);

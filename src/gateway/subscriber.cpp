@@ -23,6 +23,8 @@ constexpr Duration kSubstreamTimeout = 1s;
 constexpr Duration kExpiryMemory = 3s;
 // Behind a longer queue a viewer gets whole blocks, so that no bytes go to frames of a block that then expires.
 constexpr Duration kMaxFrameQueueDelay = 100ms;
+// Covers the time for which a peer caches blocks.
+constexpr std::size_t kMaxSentBlockCount = 16;
 
 // Whether the camera sent no block from `next_block` up to this one.
 bool is_next_sent_block(BlockId next_block, const BlockHeader& header) {
@@ -145,6 +147,20 @@ void Subscriber::queue_frames(MonotonicTime now, Subscription& subscription, con
   if (cursor.open_blocks.size() > kMaxOpenBlockCount) cursor.open_blocks.erase(cursor.open_blocks.begin());
 }
 
+void Subscriber::expedite_block(MonotonicTime now, const BlockHeader& header) {
+  const auto entry = std::find_if(queue_.rbegin(), queue_.rend(), [&](const QueueEntry& queued) {
+    if (queued.camera != header.camera) return false;
+    const auto* recovered = std::get_if<RecoveredBlock>(&queued.content);
+    const LiveBlock* live = recovered != nullptr ? &recovered->live : std::get_if<LiveBlock>(&queued.content);
+    return live != nullptr && live->block.header.id == header.id && live->block.header.stream == StreamKind::kMain;
+  });
+  flush_queue(now, queue_, queue_.rend() - entry);
+}
+
+bool Subscriber::has_sent_block(const BlockHeader& header) const {
+  return std::ranges::count(subscriptions_.at(header.camera).sent_blocks, header.id) > 0;
+}
+
 void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause) {
   Subscription& subscription = subscriptions_.at(camera);
   if (now < subscription.frame_timeout_time) return;
@@ -202,10 +218,10 @@ bool Subscriber::has_expired(MonotonicTime now, const QueueEntry& entry) const {
   return backlog_start_time_ < now - policy.max_burst_duration && now - entry.enqueue_time > policy.max_delay;
 }
 
-void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue) {
-  for (; !queue.empty(); queue.pop_front()) {
+void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue, std::ptrdiff_t forced_count) {
+  for (; !queue.empty(); queue.pop_front(), --forced_count) {
     const bool is_expired = has_expired(now, queue.front());
-    if (!is_expired && !is_window_open()) return;
+    if (!is_expired && forced_count <= 0 && !is_window_open()) return;
     const std::uint64_t earlier_sent_bytes = sent_bytes_;
     dispatch_entry(now, queue.front(), is_expired);
     if (sent_bytes_ == earlier_sent_bytes) continue;
@@ -258,6 +274,11 @@ void Subscriber::dispatch_frame(MonotonicTime now, Subscription& subscription, L
 
 void Subscriber::send_block(MonotonicTime now, Subscription& subscription, LiveBlock& live) {
   ++counters_.sent_block_count;
+  if (std::vector<BlockId>& sent = subscription.sent_blocks;
+      is_peer() && live.block.header.stream == StreamKind::kMain) {
+    if (sent.size() == kMaxSentBlockCount) sent.erase(sent.begin());
+    sent.push_back(live.block.header.id);
+  }
   const auto progress = subscription.cursors[live.block.header.stream].open_blocks.extract(live.block.header.id);
   StreamMedia message = make_media(now, subscription.id, std::move(live));
   SharedBytes& media = message.block.media;

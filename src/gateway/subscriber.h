@@ -49,6 +49,8 @@ class Subscriber {
     // Only a peer's can exceed 1.
     int watcher_count = 1;
     PerStream<Cursor> cursors;
+    // For a peer: the last few blocks of the main stream that it was sent whole.
+    std::vector<BlockId> sent_blocks;
     // What the subscriber has been told.
     std::optional<GapCause> stall_cause;
     // Early frames of the main stream show until then that it is not stalled.
@@ -76,6 +78,10 @@ class Subscriber {
   void offer_block(MonotonicTime now, const LiveBlock& block);
   // Queues the frames that the subscriber lacks: for a viewer those of the block at its cursor, for a peer all.
   void offer_frames(MonotonicTime now, const StreamBuffer::OpenBlocks& blocks);
+  // Sends the queue up to that block of the main stream, whatever the window.
+  void expedite_block(MonotonicTime now, const BlockHeader& header);
+  // Whether a peer has lately been sent that block of the main stream.
+  [[nodiscard]] bool has_sent_block(const BlockHeader& header) const;
   // Ignores a cause that the subscriber has been told.
   void offer_stall(MonotonicTime now, CameraId camera, GapCause cause);
   void send_location(CameraId camera, GatewayId gateway);
@@ -119,7 +125,8 @@ class Subscriber {
   [[nodiscard]] bool is_window_open() const;
   [[nodiscard]] bool has_expired(MonotonicTime now, const QueueEntry& entry) const;
   void send_stream_start(SubscriptionId subscription, const LiveBlock& live);
-  void flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue);
+  // The first `forced_count` entries do not wait for the window.
+  void flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue, std::ptrdiff_t forced_count = 0);
   void queue_frames(MonotonicTime now, Subscription& subscription, const std::vector<LiveFrame>& frames);
   void dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_expired);
   void dispatch_block(MonotonicTime now, Subscription& subscription, LiveBlock& live, bool is_expired);

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "gateway/peer_messages.h"
-
 namespace ridgeline {
 namespace {
 
@@ -38,6 +36,8 @@ constexpr Duration kRetryDuration = 30s;
 constexpr Duration kMaxRetryLatency = 1s;
 // Without new blocks for this long, the old ones say nothing about the link.
 constexpr Duration kIdleTimeout = 15s;
+// Blocks take different paths. One that is overtaken by more lacks a quorum, which says nothing about the link.
+constexpr Duration kMaxReordering = 2s;
 // Five seconds of 400 cameras.
 constexpr std::size_t kMaxBlockCount = 4096;
 
@@ -69,18 +69,22 @@ void UplinkMonitor::record_saved(MonotonicTime now, CameraId camera, BlockId blo
   slowdown_.stall_duration = {};
   const auto match = find_block(camera, block);
   if (match == unsaved_blocks_.end()) return;
-  const Duration latency = now - match->time;
+  const MonotonicTime store_time = match->time;
+  const Duration latency = now - unsaved_blocks_.front().time;
   const Duration step = latency - std::exchange(save_latency_, latency);
   slowdown_.latency_growth = std::max(slowdown_.latency_growth + step, Duration::zero());
   slowdown_.largest_step = std::min(std::max(slowdown_.largest_step, step), slowdown_.latency_growth);
-  unsaved_blocks_.erase(unsaved_blocks_.begin(), match + 1);
+  unsaved_blocks_.erase(match);
+  while (!unsaved_blocks_.empty() && unsaved_blocks_.front().time < store_time - kMaxReordering)
+    unsaved_blocks_.pop_front();
 }
 
-void UplinkMonitor::record_peer_lag(MonotonicTime now, GatewayId peer, Duration lag) {
+void UplinkMonitor::record_peer_state(MonotonicTime now, GatewayId peer, SaveState save_state) {
+  if (save_state == SaveState::kNormal) return;
   PeerState& state = peers_[peer];
   state.lag_end_time = now + kLagMemory;
-  if (lag >= SaveLag::kTooSlow) state.slow_end_time = now + kSlowPeerMemory;
-  if (lag != SaveLag::kNoQuorum) return;
+  if (save_state == SaveState::kTooSlow) state.slow_end_time = now + kSlowPeerMemory;
+  if (save_state != SaveState::kNoQuorum) return;
   if (!has_quorum_ || now - state.last_no_quorum_time > kMaxReportInterval) state.first_no_quorum_time = now;
   state.last_no_quorum_time = now;
   // The cameras that return can congest the link so much that this gateway loses its own quorum.
@@ -90,17 +94,17 @@ void UplinkMonitor::record_peer_lag(MonotonicTime now, GatewayId peer, Duration 
 }
 
 // Without a quorum the archive may be at fault, which a gateway without cameras must report too.
-std::optional<Duration> UplinkMonitor::find_reported_lag(MonotonicTime now) const {
-  if (now < slow_report_end_time_) return SaveLag::kTooSlow;
-  if (!has_quorum_) return SaveLag::kNoQuorum;
+SaveState UplinkMonitor::get_save_state(MonotonicTime now) const {
+  if (now < slow_report_end_time_) return SaveState::kTooSlow;
+  if (!has_quorum_) return SaveState::kNoQuorum;
   const bool is_lagging =
       has_backlog(now) && unsaved_blocks_.back().time - unsaved_blocks_.front().time >= kMinReportedLag;
-  return is_lagging ? std::optional(SaveLag::kLagging) : std::nullopt;
+  return is_lagging ? SaveState::kLagging : SaveState::kNormal;
 }
 
 // A link can be too slow to carry the report of its slowness in time.
 void UplinkMonitor::update_delayed_peers(MonotonicTime now, bool is_interrupted) {
-  if (is_interrupted || find_reported_lag(now)) own_delay_time_ = now;
+  if (is_interrupted || get_save_state(now) != SaveState::kNormal) own_delay_time_ = now;
   for (auto& [peer, state] : peers_) {
     if (!state.heartbeat_time) continue;
     const Duration age = now - *state.heartbeat_time;

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/block.h"
+#include "gateway/peer_messages.h"
 
 namespace ridgeline {
 
@@ -17,8 +17,7 @@ class UplinkMonitor {
  public:
   void record_store(MonotonicTime now, CameraId camera, BlockId block);
   void record_saved(MonotonicTime now, CameraId camera, BlockId block);
-  // `lag` is the peer's find_reported_lag().
-  void record_peer_lag(MonotonicTime now, GatewayId peer, Duration lag);
+  void record_peer_state(MonotonicTime now, GatewayId peer, SaveState save_state);
   // `send_time` is a lower bound, on this gateway's clock.
   void record_peer_heartbeat(GatewayId peer, MonotonicTime send_time) { peers_[peer].heartbeat_time = send_time; }
   // Whether enough archive nodes are writable for every camera.
@@ -27,8 +26,7 @@ class UplinkMonitor {
   // `working_peers` could take over the cameras. `is_interrupted` is PeerMonitor::is_interrupted().
   void poll(MonotonicTime now, const std::vector<GatewayId>& working_peers, bool is_interrupted);
 
-  // What peers must be told, as in SaveLag. Empty while saving works normally.
-  [[nodiscard]] std::optional<Duration> find_reported_lag(MonotonicTime now) const;
+  [[nodiscard]] SaveState get_save_state(MonotonicTime now) const;
   [[nodiscard]] int count_peers_without_quorum(MonotonicTime now) const;
   [[nodiscard]] bool is_too_slow() const { return is_too_slow_; }
 
@@ -68,11 +66,11 @@ class UplinkMonitor {
   [[nodiscard]] bool has_backlog(MonotonicTime now) const;
   void update_delayed_peers(MonotonicTime now, bool is_interrupted);
 
-  // Those after the last one that was saved, oldest first. A block that later ones have overtaken does not count.
+  // Oldest first.
   std::deque<StoredBlock> unsaved_blocks_;
   std::map<GatewayId, PeerState> peers_;
   Slowdown slowdown_;
-  // Of the last saved block.
+  // The age of the oldest unsaved block at the last save.
   Duration save_latency_{};
   MonotonicTime poll_time_ = kDistantPast;
   MonotonicTime interruption_time_ = kDistantPast;

@@ -5,10 +5,15 @@
 namespace ridgeline {
 
 std::optional<GatewayId> UpstreamRouter::choose_relay(CameraId camera) const {
-  if (!directory_.is_popular(camera) || directory_.is_local_source(camera)) return std::nullopt;
+  if (directory_.is_local_source(camera)) return std::nullopt;
+  const auto distributor = monitor_.find_distributor(camera, directory_.get_record(camera).find_gateway());
+  if (distributor && peers_.contains(*distributor)) return distributor;
+  if (!monitor_.has_radio() || !directory_.is_popular(camera)) return std::nullopt;
   const GatewayId first = self_ - self_ % kGroupSize;
   const GatewayId relay = first + camera % std::min(kGroupSize, gateway_count_ - first);
-  return peers_.contains(relay) && !monitor_.has_failed(relay) ? std::optional(relay) : std::nullopt;
+  return peers_.contains(relay) && !monitor_.has_failed(relay) && monitor_.get_health(relay).has_radio
+             ? std::optional(relay)
+             : std::nullopt;
 }
 
 void UpstreamRouter::send_requests(Upstream& upstream, const PerStream<StreamBuffer>& buffers,
@@ -28,7 +33,8 @@ void UpstreamRouter::send_requests(Upstream& upstream, const PerStream<StreamBuf
     if (is_new || previous.options != request.options || previous.is_relayed != request.is_relayed) {
       SubscribeStreams message{upstream.camera, upstream.id, upstream.options, {}, lookback};
       for (const StreamKind stream : kStreamKinds)
-        message.positions[stream].block = buffers[stream].get_cache().get_next_block();
+        message.positions[stream].block =
+            std::max(buffers[stream].get_cache().get_next_block(), upstream.first_blocks[stream]);
       peers_.at(peer)->send(request.is_relayed ? encode_peer_message(SubscribeRelayed{message})
                                                : encode_viewer_message(message));
     }

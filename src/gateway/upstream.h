@@ -24,10 +24,12 @@ struct Upstream {
   std::map<GatewayId, Request> requests;
   // The peer that relays the camera; empty if the requests go to its sources.
   std::optional<GatewayId> relay;
+  // Earlier blocks are not requested.
+  PerStream<BlockId> first_blocks;
 };
 
-// Chooses the peers that a camera is fetched from: its sources, or for a popular camera the one gateway that relays it
-// to this gateway's group. That gateway always asks the sources, so there are no cycles.
+// Chooses the peers that a camera is fetched from: a viewer gateway (see distribution.h), or else its sources, or for a
+// popular camera the one radio gateway that relays it to this gateway's group, and that does not ask another.
 class UpstreamRouter {
  public:
   // Of consecutive gateway IDs.

@@ -5,7 +5,7 @@
 namespace ridgeline::archive {
 namespace {
 
-constexpr MessageFormat kFormat{.version = 2, .first_type = 0};
+constexpr MessageFormat kFormat{.version = 3, .first_type = 0};
 
 }  // namespace
 

@@ -89,8 +89,14 @@ struct StoreRequest {
   std::uint64_t checksum = 0;
 };
 
+// A forwarded request can arrive at any later time, so an ack names the content.
+struct StoreAck {
+  BlockKey key;
+  std::uint64_t checksum = 0;
+};
+
 struct StoreReply {
-  std::vector<BlockKey> durable;
+  std::vector<StoreAck> durable;
   // The gateway sends these again later.
   std::vector<BlockKey> rejected;
   // The node holds other content under these keys.

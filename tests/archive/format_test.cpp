@@ -81,7 +81,7 @@ std::vector<ArchiveMessage> make_sample_messages() {
           Pong{MonotonicTime{5s}, true, false, true, 99, 1h},
           EpochReport{{{1, 2}, {3, 4}}},
           StoreRequest{block, 77},
-          StoreReply{{{1, 2}}, {{3, 4}}},
+          StoreReply{{{{1, 2}, 77}}, {{3, 4}}},
           ListRequest{9, 0, {1, 2}, times, true, 1s, 1000},
           ListReply{9, {true, true}, 5, {{4, kStartUtc, 100, true}}},
           FetchRequest{9, 0, {{1, 2}, {5, 9}}},
@@ -113,8 +113,9 @@ TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {
     encoded.header[0] = 1;
     EXPECT_FALSE(parse_message(encoded));
   }
-  EXPECT_THAT(encode_message(StoreReply{.durable = {{1, 2}}}).header,
-              testing::ElementsAre(2, 4, 1, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+  EXPECT_THAT(encode_message(StoreReply{.durable = {{{1, 2}, 7}}}).header,
+              testing::ElementsAre(3, 4, 1, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0,
+                                   0, 0, 0, 0, 0, 0));
 }
 
 TEST(ArchiveMessages, MutatedMessagesLeaveNodeAndClientWorking) {

@@ -3,6 +3,7 @@
 #include "gateway/peer_messages.h"
 #include "wire/archive_messages.h"
 #include "wire/peer_tunnel.h"
+#include "wire/store_forwarding.h"
 #include "wire/viewer_messages.h"
 
 namespace ridgeline {
@@ -22,6 +23,7 @@ void run_fuzz_input(ByteView input) {
   check_protocol(parse_peer_message, encode_peer_message);
   check_protocol(parse_tunnel_message, encode_tunnel_message);
   check_protocol(archive::parse_message, archive::encode_message);
+  check_protocol(archive::parse_forwarding_message, archive::encode_forwarding_message);
 }
 
 }  // namespace ridgeline

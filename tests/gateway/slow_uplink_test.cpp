@@ -3,14 +3,15 @@
 namespace ridgeline {
 namespace {
 
-// Each camera needs 0.5 Mbit/s for three copies.
+// Each camera needs 0.5 Mbit/s.
+constexpr std::size_t kBlockBytes = 6000;
 constexpr DataRate kSlowRate{600'000};
 
 // Two gateways, and four cameras that prefer gateway 1 unless it is a last resort.
 class SlowUplink : public ::testing::Test {
  protected:
   SlowUplink() {
-    for (CameraId camera = 0; camera < 4; ++camera) cluster.add_camera(camera, 1);
+    for (CameraId camera = 0; camera < 4; ++camera) cluster.add_camera(camera, 1).block_bytes = kBlockBytes;
     cluster.run_for(8s);
   }
 
@@ -60,6 +61,7 @@ TEST_F(SlowUplink, CamerasReturnAndStayIfThePeerIsNoFaster) {
 }
 
 TEST_F(SlowUplink, AnArchiveOutageAndItsBacklogMoveNoCamera) {
+  for (auto& [id, camera] : cluster.cameras) camera.block_bytes = TestCamera{}.block_bytes;
   for (const GatewayId gateway : {0, 1})
     cluster.get_partitioned_peers(gateway) = {{Role::kArchive, 0}, {Role::kArchive, 1}};
   EXPECT_THAT(run_cameras(20s), ::testing::IsEmpty());

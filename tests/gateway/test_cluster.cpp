@@ -128,8 +128,12 @@ void TestViewer::handle_timeline(MonotonicTime /*now*/, RequestId request, const
   EXPECT_TRUE(timelines.emplace(request, reply).second);
 }
 
-TestCluster::TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count, Duration wired_delay)
-    : archive_count_(archive_count), fabric_(wired_delay), receivers_(gateway_count) {
+TestCluster::TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count, Duration wired_delay,
+                         std::uint32_t viewer_gateway_count)
+    : archive_count_(archive_count),
+      radio_gateway_count_(gateway_count - viewer_gateway_count),
+      fabric_(wired_delay),
+      receivers_(gateway_count) {
   for (std::uint32_t index = 0; index < archive_count; ++index) {
     TestHost& host = add_host({Role::kArchive, index});
     host.node = make_archive_node(boot_host(host), {.archive_count = archive_count});
@@ -165,7 +169,8 @@ void TestCluster::run_for(Duration duration) {
 void TestCluster::start_gateway(GatewayId gateway) {
   GatewayConfig config{.gateway_count = static_cast<std::uint32_t>(gateways_.size()),
                        .archive_count = archive_count_,
-                       .retired_nodes = retired_nodes};
+                       .retired_nodes = retired_nodes,
+                       .has_radio = gateway < radio_gateway_count_};
   for (CameraId camera = 0; camera < kCameraCount; ++camera) config.camera_keys[camera] = {};
   const auto make_receiver = [&](const NodeContext&, const MeshConfig&, CameraReceiver::Listener& listener) {
     auto receiver = std::make_unique<FakeReceiver>(listener);

@@ -104,7 +104,9 @@ class TestCluster final : private WallClock, private Observer {
   static constexpr CameraId kCameraCount = 32;
   static constexpr UtcTime kStartUtc{1'800'000'000s};
 
-  explicit TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count = 3, Duration wired_delay = {});
+  // The last `viewer_gateway_count` gateways have no radio.
+  explicit TestCluster(std::uint32_t gateway_count, std::uint32_t archive_count = 3, Duration wired_delay = {},
+                       std::uint32_t viewer_gateway_count = 0);
 
   TestCamera& add_camera(CameraId camera, GatewayId gateway);
   // If `listener` is set, it gets the client's callbacks instead of the returned viewer.
@@ -116,6 +118,7 @@ class TestCluster final : private WallClock, private Observer {
   // For pausing and isolating.
   WiredEndpoint::Status& get_status(GatewayId gateway) { return gateways_[gateway]->endpoint->status; }
 
+  TestHost& get_archive_host(std::uint32_t node) { return *std::next(hosts_.begin(), node); }
   WiredEndpoint& get_endpoint(GatewayId gateway) { return *gateways_[gateway]->endpoint; }
   std::multiset<NodeId>& get_partitioned_peers(GatewayId gateway) {
     return gateways_[gateway]->endpoint->partitioned_peers;
@@ -159,6 +162,7 @@ class TestCluster final : private WallClock, private Observer {
   [[nodiscard]] MonotonicTime get_capture_time(GatewayId gateway, const Block& block) const;
 
   std::uint32_t archive_count_;
+  std::uint32_t radio_gateway_count_;
   Random random_{1};
   Duration time_{};
   WiredFabric fabric_;

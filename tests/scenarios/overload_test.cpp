@@ -103,14 +103,15 @@ TEST(Overload, OfHalfDuplexRadiosWithoutLinkRetriesIsNotTakenForAFade) {
 }
 
 // The remaining gateway's routes have little airtime to spare.
-double measure_shed_ratio_after_gateway_fault(const char* action, const char* gop) {
+double measure_shed_ratio_after_gateway_fault(const char* action, const char* gop, int seed_count = 6) {
   return measure_mean_figure(kSmallValley + make_event(action, "gateway:0", 3),
                              {"radio.load_factor=0.07", "video.substream_ratio=0", gop, "warmup_s=10"}, "shed_ratio",
-                             6);
+                             seed_count);
 }
 
+// A millisecond in the time to save a block can move one seed by 0.09, so this needs many.
 TEST(Overload, IsNotCausedByResendsAfterAGatewayCrash) {
-  EXPECT_LE(measure_shed_ratio_after_gateway_fault("kill", "video.gop_s=4.8"), 0.035);
+  EXPECT_LE(measure_shed_ratio_after_gateway_fault("kill", "video.gop_s=4.8", 24), 0.026);
 }
 
 // With a full routing table, a camera cannot tell the crash from a wired outage, and so resends.

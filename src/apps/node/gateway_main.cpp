@@ -58,11 +58,12 @@ void run_gateway(NodeProcess& process) {
                    .gateway_count = config.count_wired_nodes(Role::kGateway),
                    .archive_count = config.count_wired_nodes(Role::kArchive),
                    .retired_nodes = config.wired.retired,
-                   .placement = config.wired.placement},
+                   .placement = config.wired.placement,
+                   .has_radio = config.has_radio()},
                   make_receiver);
   runtime.start_node(gateway, [&](const NodeConfig& new_config) {
     server->reload(new_config.http.directory);
-    receiver->set_neighbors(new_config.radio.neighbors);
+    if (receiver != nullptr) receiver->set_neighbors(new_config.radio.neighbors);
     gateway.set_camera_keys(runtime.get_loop().get_now(), new_config.camera_keys);
   });
   server->start(gateway);

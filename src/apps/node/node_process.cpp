@@ -49,7 +49,7 @@ std::optional<int> parse_options(const std::string& name, int argument_count, ch
 NodeProcess::NodeProcess(std::filesystem::path config_path, NodeConfig config, std::optional<std::size_t> testbed_slot)
     : config_path_(std::move(config_path)), config_(std::move(config)) {
   if (!config_.data_directory.empty()) file_system_ = make_posix_file_system(config_.data_directory);
-  if (has_radio(config_.id.role)) transport_.emplace(config_.radio.listen_address, config_.radio.neighbors);
+  if (config_.has_radio()) transport_.emplace(config_.radio.listen_address, config_.radio.neighbors);
   platform_ = testbed_slot ? std::make_unique<TestbedPlatform>(config_.id, *testbed_slot, config_path_.parent_path(),
                                                                make_recorder_name(config_.id))
                            : std::make_unique<Platform>();

@@ -29,6 +29,8 @@ void validate_target(const Event& event, const Topology& topology) {
   };
   if (target.kind == Kind::kNode) require_nodes(target.role, target.index + 1ULL);
   if (target.kind == Kind::kGatewayNeighbors) require_nodes(Role::kGateway, target.index + 1ULL);
+  if (target.kind == Kind::kGatewayNeighbors && target.index >= topology.gateway_count)
+    throw ConfigError(fmt::format("{} names gateway {}, which has no radio", event.target_location, target.index));
   if (event.action == Action::kPartition) require_nodes(event.peer.role, event.peer.index + 1ULL);
   require_nodes(target.role, target.count);
 }

@@ -23,6 +23,8 @@ GatewayConfig make_gateway_config(const Scenario& scenario, const Topology& topo
 // Leaves index_path empty.
 ArchiveConfig make_archive_config(const Scenario& scenario, const Topology& topology);
 
+// All viewers use the viewer gateways, if there are any.
+RecorderConfig make_recorder_config(const Topology& topology);
 WorkloadConfig make_workload_config(const Scenario& scenario, const Topology& topology);
 DataRate compute_slow_viewer_rate(const Scenario& scenario, const Topology& topology);
 

@@ -39,7 +39,7 @@ RunDescription make_run_description(const Scenario& scenario, const Topology& to
                      .camera_count = topology.camera_count,
                      .is_simulated = is_simulated,
                      .link_retry_limit = scenario.protocol.link_retry_limit,
-                     .gateway_count = topology.gateway_count,
+                     .gateway_count = topology.get_node_count(Role::kGateway),
                      .archive_count = topology.archive_count};
   for (ViewerId viewer = viewer_count - scenario.viewers.slow_count; viewer < viewer_count; ++viewer) {
     run.slow_viewers.push_back(viewer);

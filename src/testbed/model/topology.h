@@ -31,8 +31,11 @@ struct Topology {
   std::vector<std::vector<RadioLink>> links;
   std::uint32_t relay_count = 0;
   std::uint32_t camera_count = 0;
+  // Those with a radio.
   std::uint32_t gateway_count = 0;
   std::uint32_t archive_count = 0;
+  // Numbered after the other gateways. They have no site.
+  std::uint32_t viewer_gateway_count = 0;
   // Indexed by CameraId.
   std::vector<DataRate> camera_bitrates;
 
@@ -53,7 +56,10 @@ struct Topology {
 
   // Returns 0 for Role::kViewer.
   [[nodiscard]] std::uint32_t get_node_count(Role role) const;
-  // Requires a relay, camera or gateway that exists.
+  [[nodiscard]] bool has_site(NodeId id) const {
+    return has_radio(id.role) && id.index < (id.role == Role::kGateway ? gateway_count : get_node_count(id.role));
+  }
+  // Requires has_site(id).
   [[nodiscard]] std::uint32_t get_site_index(NodeId id) const;
   [[nodiscard]] const Site& get_site(NodeId id) const { return sites[get_site_index(id)]; }
 };

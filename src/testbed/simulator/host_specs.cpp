@@ -35,15 +35,15 @@ std::unique_ptr<Node> make_viewer(const Scenario& scenario, const Topology& topo
   if (viewer < scenario.viewers.count) {
     return make_workload_viewer(context, make_workload_config(scenario, topology), host.get_history(), host);
   }
-  RecorderConfig config{.gateway_count = topology.gateway_count, .camera_count = topology.camera_count};
+  RecorderConfig config = make_recorder_config(topology);
   const std::vector<NodeId> readers = list_read_back_hosts(scenario, topology);
   if (context.id < readers.front()) {
-    config.first_gateway = viewer == scenario.viewers.count ? 0 : topology.gateway_count - 1;
+    config.first_gateway = viewer == scenario.viewers.count ? 0 : config.gateway_count - 1;
     return make_recording_viewer(context, viewer, config, host.get_history(), host);
   }
   config.part_index = viewer - readers.front().index;
   config.part_count = static_cast<std::uint32_t>(readers.size());
-  config.first_gateway = config.part_index % topology.gateway_count;
+  config.first_gateway = config.part_index % config.gateway_count;
   return make_archive_read_back(context, config, host.get_history(), host);
 }
 
@@ -106,6 +106,8 @@ std::vector<Cluster::HostSpec> make_host_specs(const Scenario& scenario, const T
     Cluster::HostSpec& spec = add_host(site.id);
     if (site.id.role == Role::kCamera) spec.first_boot_time = camera_boot_times[site.id.index];
   }
+  for (NodeId id{Role::kGateway, topology.gateway_count}; id.index < topology.get_node_count(id.role); ++id.index)
+    add_host(id);
   for (std::uint32_t archive = 0; archive < topology.archive_count; ++archive) add_host({Role::kArchive, archive});
 
   const RunDescription run = make_run_description(scenario, topology, true);

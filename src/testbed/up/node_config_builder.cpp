@@ -68,7 +68,8 @@ void add_gateway(const RunPlan& plan, NodeConfig& config) {
 NodeConfig build_node_config(const RunPlan& plan, NodeId id) {
   NodeConfig config{.id = id, .data_directory = kDataDirectoryName};
   const SocketAddress listen_address = plan.placement.get_listen_address(plan.placement.get_process(id).address);
-  if (has_radio(id.role)) add_radio(plan, listen_address, config);
+  config.is_viewer_gateway = id.role == Role::kGateway && !plan.topology.has_site(id);
+  if (config.has_radio()) add_radio(plan, listen_address, config);
   if (is_wired(id.role)) add_wired(plan, listen_address, config);
   if (id.role == Role::kGateway) add_gateway(plan, config);
   if (id.role == Role::kArchive) config.archive = make_archive_config(plan.scenario, plan.topology);

@@ -72,7 +72,7 @@ void NodeFiles::write_node_files(const PlacedProcess& process) const {
     return write_text_file(directory / kViewerSpecFileName, view_as_text(&process.viewer, sizeof(process.viewer)));
   }
   write_node_config(directory, build_node_config(plan_, process.id));
-  if (!has_radio(process.id.role)) return;
+  if (!plan_.topology.has_site(process.id)) return;
   const Bytes spec = serialize_radio_spec(make_radio_spec(plan_.scenario, plan_.topology, process.id));
   write_text_file(directory / kRadioSpecFileName, view_as_text(spec.data(), spec.size()));
 }

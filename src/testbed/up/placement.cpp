@@ -150,16 +150,16 @@ void Placement::add_viewers(const Scenario& scenario, const Topology& topology) 
     if (std::ranges::count(run.slow_viewers, viewer) > 0) spec.read_rate = compute_slow_viewer_rate(scenario, topology);
     add_process(spec);
   }
-  RecorderConfig recorder{.gateway_count = topology.gateway_count, .camera_count = topology.camera_count};
+  RecorderConfig recorder = make_recorder_config(topology);
   recorder.part_count = divide_rounding_up(topology.camera_count, kCamerasPerViewerProcess);
   for (const ViewerId viewer : run.recording_viewers) {
-    recorder.first_gateway = viewer == run.recording_viewers.front() ? 0 : topology.gateway_count - 1;
+    recorder.first_gateway = viewer == run.recording_viewers.front() ? 0 : recorder.gateway_count - 1;
     for (recorder.part_index = 0; recorder.part_index < recorder.part_count; ++recorder.part_index) {
       add_process({ViewerSpec::Kind::kRecording, viewer, {}, recorder});
     }
   }
   for (recorder.part_index = 0; recorder.part_index < recorder.part_count; ++recorder.part_index) {
-    recorder.first_gateway = recorder.part_index % topology.gateway_count;
+    recorder.first_gateway = recorder.part_index % recorder.gateway_count;
     add_process({ViewerSpec::Kind::kReadBack, run.recording_viewers.back() + 1, {}, recorder});
   }
 }

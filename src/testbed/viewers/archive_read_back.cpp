@@ -26,7 +26,8 @@ class PagedReadBack final : public RecordedClient<ArchiveReadBack> {
  public:
   PagedReadBack(const NodeContext& context, const RecorderConfig& config, HistoryWriter& writer,
                 const HistoryClock& clock)
-      : RecordedClient(context, context.id.index, config.first_gateway, config.gateway_count, writer, clock),
+      : RecordedClient(context, context.id.index, config.first_gateway, config.gateway_count, config.gateway_offset,
+                       writer, clock),
         gateway_deadline_(context.boot_time + kGatewayTimeout) {
     for (const CameraId camera : list_cameras(config)) waiting_passes_.push_back({{camera, UtcTime{}, kEndOfFootage}});
   }

@@ -23,8 +23,9 @@ class RecordedClient : public Interface, protected ViewerClient::Listener {
 
  protected:
   RecordedClient(const NodeContext& context, ViewerId viewer, GatewayId first_gateway, std::uint32_t gateway_count,
-                 HistoryWriter& writer, const HistoryClock& clock)
-      : recorder_(viewer, writer, clock), client_(context, make_config(first_gateway, gateway_count), *this) {}
+                 GatewayId gateway_offset, HistoryWriter& writer, const HistoryClock& clock)
+      : recorder_(viewer, writer, clock),
+        client_(context, make_config(first_gateway, gateway_count, gateway_offset), *this) {}
 
   // Adds recovered blocks and the substream to `options`.
   void subscribe(MonotonicTime now, CameraId camera, SubscriptionOptions options) {
@@ -40,11 +41,12 @@ class RecordedClient : public Interface, protected ViewerClient::Listener {
   ViewerClient& get_client() { return client_; }
 
  private:
-  static ViewerClientConfig make_config(GatewayId first_gateway, std::uint32_t gateway_count) {
+  static ViewerClientConfig make_config(GatewayId first_gateway, std::uint32_t gateway_count,
+                                        GatewayId gateway_offset) {
     RIDGELINE_CHECK(gateway_count > 0);
     ViewerClientConfig config;
     for (std::uint32_t offset = 0; offset < gateway_count; ++offset) {
-      config.gateways.push_back((first_gateway + offset) % gateway_count);
+      config.gateways.push_back(gateway_offset + (first_gateway + offset) % gateway_count);
     }
     return config;
   }

@@ -9,7 +9,8 @@ class RecordingViewer final : public RecordedClient<Node> {
  public:
   RecordingViewer(const NodeContext& context, ViewerId viewer, const RecorderConfig& config, HistoryWriter& writer,
                   const HistoryClock& clock)
-      : RecordedClient(context, viewer, config.first_gateway, config.gateway_count, writer, clock),
+      : RecordedClient(context, viewer, config.first_gateway, config.gateway_count, config.gateway_offset, writer,
+                       clock),
         pending_cameras_(list_cameras(config)) {}
 
   MonotonicTime poll(MonotonicTime now) override {

@@ -24,6 +24,8 @@ struct WorkloadConfig {
   double zipf_exponent = 1;
   // 0 disables switching.
   Duration switch_interval = 10s;
+  // The ID of the first of the `gateway_count` gateways that viewers use.
+  GatewayId gateway_offset = 0;
 };
 
 // A dispatcher. It starts on gateway (viewer ID mod gateway_count).
@@ -44,6 +46,8 @@ struct RecorderConfig {
   // This node covers the cameras whose ID mod part_count is part_index. Each part needs its own writer.
   std::uint32_t part_index = 0;
   std::uint32_t part_count = 1;
+  // As in WorkloadConfig. `first_gateway` counts from it.
+  GatewayId gateway_offset = 0;
 };
 
 // Subscribes to its cameras without counting as demand. All parts record under `viewer`, whatever their context.id.

@@ -18,7 +18,8 @@ std::vector<CameraId> rank_cameras(const WorkloadConfig& config) {
 class ZipfViewer final : public RecordedClient<WorkloadViewer> {
  public:
   ZipfViewer(const NodeContext& context, const WorkloadConfig& config, HistoryWriter& writer, const HistoryClock& clock)
-      : RecordedClient(context, context.id.index, context.id.index, config.gateway_count, writer, clock),
+      : RecordedClient(context, context.id.index, context.id.index, config.gateway_count, config.gateway_offset, writer,
+                       clock),
         config_(config),
         random_(mix_seed(config.seed, context.id.index)),
         cameras_by_popularity_(rank_cameras(config)),
