@@ -1,11 +1,12 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli_gateway.h"
-#include "planning/plan_check.h"
 #include "planning/provision.h"
 #include "planning/report_text.h"
+#include "planning/terrain_report.h"
 #include "runtime/program.h"
 #include "runtime/terminal_text.h"
+#include "runtime/text_file.h"
 
 namespace ridgeline {
 namespace {
@@ -15,23 +16,41 @@ constexpr std::size_t kMaxListedNodeCount = 30;
 struct PlanOptions {
   std::filesystem::path sites_path;
   std::filesystem::path settings_path;
+  std::vector<std::filesystem::path> terrain_paths;
   bool prints_json = false;
 
   void add_options(CLI::App& app) {
     app.add_option("SITES", sites_path, "The site list, as CSV or GeoJSON")->required()->type_name("FILE");
     app.add_option("--settings", settings_path, "Radio, video and archive settings [settings.toml beside SITES]")
         ->type_name("FILE");
+    app.add_option("--terrain", terrain_paths, "Elevations: a GeoTIFF file, an SRTM tile or a directory; repeatable")
+        ->type_name("FILE")
+        ->allow_extra_args(false);
     app.add_flag("--json", prints_json, "Print the result as JSON");
   }
 };
 
 void print_text(const std::string& text) { fmt::print("{}", replace_control_characters(text, "\n")); }
 
-int run_check_plan(const PlanOptions& options, bool is_strict) {
-  const Plan plan = load_plan(options.sites_path, options.settings_path);
+struct CheckOptions : PlanOptions {
+  std::filesystem::path map_path;
+  bool is_strict = false;
+};
+
+int run_check_plan(const CheckOptions& options) {
+  Plan plan = load_plan(options.sites_path, options.settings_path);
+  if (!options.terrain_paths.empty()) apply_terrain(plan, options.terrain_paths);
   const PlanCheck check = check_plan(plan);
-  options.prints_json ? print_json(make_plan_check_json(plan, check)) : print_text(format_plan_check(plan, check));
-  return check.errors.empty() && (!is_strict || check.warnings.empty()) ? 0 : kExitFailure;
+  const std::optional<TerrainCheck> terrain = plan.terrain ? std::optional(check_terrain(plan, check)) : std::nullopt;
+  if (terrain && !options.map_path.empty()) write_text_file(options.map_path, draw_coverage_map(plan, *terrain));
+  if (options.prints_json) {
+    nlohmann::ordered_json document = make_plan_check_json(plan, check);
+    if (terrain) document.update(make_terrain_check_json(plan, *terrain));
+    print_json(document);
+  } else {
+    print_text(format_plan_check(plan, check, terrain ? format_terrain_check(plan, check, *terrain) : ""));
+  }
+  return check.errors.empty() && (!options.is_strict || check.warnings.empty()) ? 0 : kExitFailure;
 }
 
 void print_actions(const ProvisionResult& result, const std::filesystem::path& output_directory) {
@@ -64,10 +83,16 @@ nlohmann::ordered_json make_actions_json(const ProvisionResult& result) {
 struct ProvisionOptions : PlanOptions {
   std::filesystem::path output_directory;
   RegistryChanges changes;
+  bool drops_terrain = false;
 };
 
 int run_provision(const ProvisionOptions& options) {
   Plan plan = load_plan(options.sites_path, options.settings_path);
+  // A forgotten option must not bring the obstructed links back.
+  const std::vector<std::filesystem::path> terrain_paths = options.terrain_paths.empty() && !options.drops_terrain
+                                                               ? find_provisioned_terrain(options.output_directory)
+                                                               : options.terrain_paths;
+  if (!terrain_paths.empty()) apply_terrain(plan, terrain_paths);
   const std::string inputs = describe_inputs(plan);
   const ProvisionResult result = provision_nodes(std::move(plan), options.output_directory, options.changes);
   if (options.prints_json) {
@@ -80,11 +105,17 @@ int run_provision(const ProvisionOptions& options) {
 }
 
 Subcommand::Action define_check_plan(CLI::App& app) {
-  auto options = std::make_shared<PlanOptions>();
+  auto options = std::make_shared<CheckOptions>();
   options->add_options(app);
-  auto is_strict = std::make_shared<bool>(false);
-  app.add_flag("--strict", *is_strict, "Exit with status 1 on a warning too");
-  return [options, is_strict] { return run_check_plan(*options, *is_strict); };
+  const auto check_extension = [](const std::string& path) {
+    return path.ends_with(".svg") ? "" : "must end with .svg";
+  };
+  app.add_option("--map", options->map_path, "Draw what no camera sees, and the sites for the next relay")
+      ->type_name("FILE.svg")
+      ->check(check_extension)
+      ->needs("--terrain");
+  app.add_flag("--strict", options->is_strict, "Exit with status 1 on a warning too");
+  return [options] { return run_check_plan(*options); };
 }
 
 Subcommand::Action define_provision(CLI::App& app) {
@@ -100,6 +131,8 @@ Subcommand::Action define_provision(CLI::App& app) {
   app.add_option("--retire", changes.retiring_labels, "Move this archive node's footage to the others, before --remove")
       ->type_name("ID")
       ->allow_extra_args(false);
+  app.add_flag("--no-terrain", options->drops_terrain, "Stop using the terrain of an earlier run")
+      ->excludes("--terrain");
   app.add_flag("--place-cameras", changes.places_cameras, "Move cameras that are placed by hash to near archive nodes");
   app.add_option("--new-camera-key", changes.rekeyed_camera_labels, "Replace this camera's key")
       ->type_name("ID")

@@ -23,6 +23,8 @@ struct PlannedSite : Site {
   std::optional<SteeringConfig> steering;
 };
 
+struct PlanTerrain;
+
 struct Plan {
   PlanSettings settings;
   // In file order, archive nodes included.
@@ -30,6 +32,8 @@ struct Plan {
   std::size_t link_count = 0;
   // The origin of the sites' positions.
   GeographicPosition center;
+  // Null until apply_terrain().
+  std::shared_ptr<const PlanTerrain> terrain;
   IgnoredInput ignored;
   // About the site list itself.
   std::vector<std::string> warnings;

@@ -60,8 +60,8 @@ struct PlanCheck {
 
 PlanCheck check_plan(const Plan& plan);
 
-// Long lists are cut short in the text, and complete in the JSON.
-std::string format_plan_check(const Plan& plan, const PlanCheck& check);
+// Long lists are cut short in the text, and complete in the JSON. `more_sections` precede the errors and warnings.
+std::string format_plan_check(const Plan& plan, const PlanCheck& check, std::string_view more_sections = "");
 nlohmann::ordered_json make_plan_check_json(const Plan& plan, const PlanCheck& check);
 
 }  // namespace ridgeline

@@ -105,7 +105,7 @@ Json convert_entries(const Plan& plan, const std::vector<Entry>& entries) {
 
 }  // namespace
 
-std::string format_plan_check(const Plan& plan, const PlanCheck& check) {
+std::string format_plan_check(const Plan& plan, const PlanCheck& check, std::string_view more_sections) {
   std::string text = describe_inputs(plan);
   text += fmt::format("Routes:   up to {}\nStorage:  {:.1f} TB per archive node for {:g} days\n",
                       format_count(check.max_hop_count, "hop"), check.archive_bytes / 1e12,
@@ -121,7 +121,7 @@ std::string format_plan_check(const Plan& plan, const PlanCheck& check) {
   });
   text += format_section(plan, fmt::format("Load at the bottleneck, of at most {:.2f}", check.max_load), cases);
   text += format_section(plan, "Wired bandwidth, with any one gateway down", check.wired_loads);
-  text += "\n";
+  text += fmt::format("{}\n", more_sections);
   for (const std::string& error : check.errors) text += "error: " + error + "\n";
   for (const std::string& warning : check.warnings) text += "warning: " + warning + "\n";
   return check.errors.empty() && check.warnings.empty() ? text + "No errors or warnings.\n" : text;
@@ -138,6 +138,7 @@ Json make_plan_check_json(const Plan& plan, const PlanCheck& check) {
           {"substream_count", plan.count_substreams()},
           {"ignored_columns", plan.ignored.headings},
           {"ignored_rows", plan.ignored.rows},
+          {"link_count", plan.link_count},
           {"max_hop_count", check.max_hop_count},
           {"archive_bytes_per_node", std::llround(check.archive_bytes)},
           {"unreachable_cameras", convert_entries(plan, check.unreachable_cameras)},

@@ -8,6 +8,7 @@
 #include "planning/gateway_certificates.h"
 #include "planning/generated_file.h"
 #include "planning/pending_actions.h"
+#include "planning/plan_terrain.h"
 #include "planning/registry_recovery.h"
 #include "planning/report_text.h"
 #include "planning/settings_record.h"
@@ -262,6 +263,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
     writer.write_node(site, nodes_directory / make_directory_name(site.id), was_registered(site.id),
                       std::bind_front(record_change, site.id));
   }
+  write_terrain_files(plan, nodes_directory, [&](NodeId id) { record_change(id, {NodeAction::kReload}); });
   // Before the gateways' copies are replaced, so that an interrupted run loses no action.
   const std::map<NodeId, std::string> removed_hosts = find_unapplied_removals(output_directory, previous_registry);
   for (const auto& [id, host] : removed_hosts) {

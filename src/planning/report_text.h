@@ -5,7 +5,7 @@
 
 #include <span>
 
-#include "planning/plan.h"
+#include "planning/plan_terrain.h"
 
 namespace ridgeline {
 
@@ -32,6 +32,7 @@ inline std::string describe_inputs(const Plan& plan) {
       settings.path.empty() ? "defaults (no settings.toml)" : settings.path.string(), settings.range_m / 1000,
       settings.rate_mbit_s.value_or(kAssumedRateMbitS), settings.rate_mbit_s ? "" : " assumed",
       settings.bitrate_mbit_s);
+  if (plan.terrain) text += describe_terrain(plan);
   const auto& [headings, rows] = plan.ignored;
   if (!headings.empty()) text += fmt::format("Ignored columns: {}\n", fmt::join(headings, ", "));
   if (!rows.empty()) text += fmt::format("Ignored rows, which have no role: {}\n", format_list(rows, 10));

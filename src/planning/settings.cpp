@@ -28,6 +28,18 @@ void read_radio(const TomlTable& table, PlanSettings& settings) {
   }
 }
 
+void read_terrain(const TomlTable& table, TerrainSettings& terrain) {
+  const auto read_number = [&](std::string_view key, double min, double max, double& value) {
+    value = table.find_number(key, min, max).value_or(value);
+  };
+  read_number("mast_m", 0, kMaxMastM, terrain.mast_m);
+  read_number("frequency_ghz", 0.03, 100, terrain.frequency_ghz);
+  read_number("fresnel_clearance", 0, 2, terrain.fresnel_clearance);
+  read_number("earth_radius_factor", 0.5, 10, terrain.earth_radius_factor);
+  read_number("plume_height_m", 0, 5000, terrain.plume_height_m);
+  if (const auto range_km = table.find_number("view_range_km", 0.1, 80)) terrain.view_range_m = *range_km * 1000;
+}
+
 void read_video(const TomlTable& table, PlanSettings& settings) {
   settings.bitrate_mbit_s =
       table.find_number("bitrate_mbit_s", kMinRateMbitS, kMaxVideoRateMbitS).value_or(settings.bitrate_mbit_s);
@@ -91,6 +103,7 @@ PlanSettings load_plan_settings(const std::filesystem::path& path) {
   PlanSettings settings{.path = path, .text = text, .protocol = read_protocol_options(root.get_table("protocol"))};
   read_node_path(root, "data_directory", settings.data_directory);
   read_radio(root.get_table("radio"), settings);
+  read_terrain(root.get_table("terrain"), settings.terrain);
   read_video(root.get_table("video"), settings);
   read_http(root.get_table("http"), settings.http);
   read_archive_settings(root.get_table("archive"), settings.archive);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/node_config.h"
+#include "terrain/terrain_settings.h"
 
 namespace ridgeline {
 
@@ -29,6 +30,7 @@ struct PlanSettings {
   // Overrides the default of get_max_load().
   std::optional<double> max_load;
   double bitrate_mbit_s = 1.5;
+  TerrainSettings terrain;
 
   ProtocolOptions protocol;
   std::string video_source;

@@ -1,1 +1,2 @@
 ridgeline_add_test(planning ridgeline_planning)
+add_dependencies(planning_test ridgeline)

@@ -1,0 +1,2 @@
+pkg_check_modules(GEOGRAPHICLIB REQUIRED IMPORTED_TARGET geographiclib)
+ridgeline_add_test(terrain ridgeline_terrain_import ridgeline_sites PkgConfig::GEOGRAPHICLIB)
