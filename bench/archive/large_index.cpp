@@ -57,7 +57,9 @@ void write_full_segment(FileSystem& file_system, std::int64_t file_index, const 
   for (std::uint32_t position = 0; position < kBlocksPerChunk; ++position) {
     for (CameraId camera = 0; camera < kCameraCount; ++camera) {
       log.add_block(make_entry(camera, file_index, position, media), media);
-      if ((camera + 1) % kBlocksPerCommit == 0) log.commit_blocks(log.get_recovered_time());
+      if ((camera + 1) % kBlocksPerCommit != 0) continue;
+      log.start_commit(log.get_recovered_time());
+      log.finish_commit(log.get_recovered_time());
     }
   }
 }

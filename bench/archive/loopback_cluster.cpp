@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "runtime/posix_file_system.h"
+#include "runtime/threaded_disk_queue.h"
 
 namespace ridgeline::archive {
 
@@ -18,16 +19,14 @@ class LoopbackCluster::Host final : public Node {
       : file_system_(make_posix_file_system(directory)), network_(loop_, network_config) {
     address = network_.get_listen_address();
     config.index_path = directory / "index.sqlite";
-    node_ = make_archive_node(
-        {.id = network_config.id,
-         .boot_id = draw_boot_id(),
-         .boot_time = clock_.get_now(),
-         .network = &network_,
-         .file_system = file_system_.get(),
-         .observer = &observer_,
-         .run_in_background =
-             [this](std::function<void()> task) { boost::asio::post(compactor_thread_, std::move(task)); }},
-        config);
+    node_ = make_archive_node({.id = network_config.id,
+                               .boot_id = draw_boot_id(),
+                               .boot_time = clock_.get_now(),
+                               .network = &network_,
+                               .file_system = file_system_.get(),
+                               .observer = &observer_,
+                               .disk_queue = &disk_queue_},
+                              config);
     loop_.start(*this);
     thread_ = std::jthread([this] { io_context_.run(); });
   }
@@ -63,7 +62,7 @@ class LoopbackCluster::Host final : public Node {
   EventLoop loop_{io_context_, clock_};
   std::unique_ptr<FileSystem> file_system_;
   TcpNetwork network_;
-  boost::asio::thread_pool compactor_thread_{1};
+  ThreadedDiskQueue disk_queue_{loop_, ThreadedDiskQueue::kDataDirectoryReadThreadCount};
   std::unique_ptr<Node> node_;
   std::jthread thread_;
 };

@@ -108,6 +108,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ or $labels.site_id $labels.node }} cannot write to its disk."
+      - alert: RidgelineArchiveDiskFailed
+        expr: min by (node, site_id, disk) (ridgeline_archive_disk_writable) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} of {{ or $labels.site_id $labels.node }} is offline or read-only."
+      - alert: RidgelineArchiveDiskSlow
+        expr: max by (node, site_id, disk) (avg_over_time(ridgeline_archive_disk_slow[30m])) > 0.25
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} of {{ or $labels.site_id $labels.node }} is too slow for new footage."
       - alert: RidgelineArchiveNotReconciled
         expr: min by (node, site_id) (ridgeline_archive_reconciled) == 0
         for: 30m

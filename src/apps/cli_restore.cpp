@@ -32,8 +32,12 @@ void check_directories(const RestoreOptions& options, const NodeConfig& config) 
   struct stat status {};
   if (::stat(config.data_directory.c_str(), &status) != 0) return;
   for (const fs::path& directory : options.backup_directories) {
-    if (fs::equivalent(directory, config.data_directory))
-      throw ConfigError(fmt::format("BACKUP is the node's own data_directory, {}", directory.string()));
+    const auto is_backup = [&](const std::string& disk) {
+      std::error_code error;
+      return fs::equivalent(directory, config.data_directory / disk, error);
+    };
+    if (is_backup(".") || std::ranges::any_of(config.archive.disks, is_backup))
+      throw ConfigError(fmt::format("BACKUP is the node's own data_directory or disk, {}", directory.string()));
   }
   if (status.st_uid != ::geteuid()) {
     throw ConfigError(fmt::format(
@@ -78,7 +82,12 @@ int restore_backup(const RestoreOptions& options) {
   }
   const ProcessClock clock;
   const std::unique_ptr<FileSystem> data_directory = make_posix_file_system(config.data_directory);
-  const NodeContext context{.id = config.id, .boot_time = clock.get_now(), .file_system = data_directory.get()};
+  NodeContext context{
+      .id = config.id, .boot_id = draw_boot_id(), .boot_time = clock.get_now(), .file_system = data_directory.get()};
+  for (const std::string& disk : config.archive.disks) {
+    file_systems.push_back(make_posix_file_system(config.data_directory / disk, DirectoryAccess::kExisting));
+    context.footage_disks.push_back({disk, file_systems.back().get()});
+  }
   BackupImporter importer(context, config.archive, backup);
   MonotonicTime progress_time = context.boot_time + kProgressInterval;
   for (MonotonicTime deadline = context.boot_time; deadline != kNever; deadline = importer.poll(clock.get_now())) {

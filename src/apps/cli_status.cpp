@@ -36,11 +36,21 @@ void print_relays(const Json& relays) {
 std::string describe_archive(const Json& node) {
   if (!node.at("up")) return "DOWN";
   const double hours = node.at("oldest_footage_age_s").get<double>() / 3600;
-  return fmt::format("{}, {:.1f} GB, {} of footage{}{}", node.at("writable") ? "up" : "CANNOT WRITE",
+  std::string disks;
+  for (const Json& disk : node.value("disks", Json::array())) {
+    const char* state = !disk.at("online")     ? "OFFLINE"
+                        : !disk.at("writable") ? "CANNOT WRITE"
+                        : disk.at("slow")      ? "SLOW"
+                                               : "up";
+    disks += fmt::format("\n      disk {}: {}, {:.1f} GB, {:.1f} GB free",
+                         replace_control_characters(disk.at("name").get<std::string>()), state,
+                         disk.at("used_bytes").get<double>() / 1e9, disk.at("free_bytes").get<double>() / 1e9);
+  }
+  return fmt::format("{}, {:.1f} GB, {} of footage{}{}{}", node.at("writable") ? "up" : "CANNOT WRITE",
                      node.at("used_bytes").get<double>() / 1e9,
                      hours < 48 ? fmt::format("{:.1f} h", hours) : fmt::format("{:.1f} days", hours / 24),
                      node.at("reconciled") ? "" : ", catching up",
-                     node.at("retention_shortened") ? ", RETENTION SHORTENED" : "");
+                     node.at("retention_shortened") ? ", RETENTION SHORTENED" : "", disks);
 }
 
 void print_gateway(const std::string& url, const Json& status) {

@@ -143,6 +143,7 @@ class Client final : public ArchiveClient {
       health.push_back({to_node_id(node), link.is_responsive(), pong.is_writable, pong.is_reconciled,
                         pong.is_retention_shortened, pong.used_bytes, pong.oldest_footage_age});
       health.back().info = pong.info;
+      health.back().disks = link.disks;
       if (link.is_responsive() && pong.utc) health.back().utc = *pong.utc + (now - link.pong_time);
       health.back().utc_uncertainty = link.pong_time - pong.ping_time;
     }

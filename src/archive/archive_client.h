@@ -94,6 +94,7 @@ struct ArchiveHealth {
   std::optional<UtcTime> utc;
   NodeInfo info;
   Duration utc_uncertainty{};
+  std::vector<archive::DiskStatus> disks;
 };
 
 using archive::Hold;

@@ -32,6 +32,7 @@ class ArchiveLinks {
     std::uint64_t generation = 0;
     // The latest of this connection.
     std::optional<Pong> pong;
+    std::vector<DiskStatus> disks;
     // When `pong` arrived.
     MonotonicTime pong_time;
     // Of the pings.

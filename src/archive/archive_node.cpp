@@ -13,6 +13,7 @@ namespace archive {
 namespace {
 
 constexpr Duration kReopenDelay = 1s;
+constexpr Duration kDiskPollInterval = 10ms;
 constexpr Duration kMaxPeriod = 100 * 365 * 24h;
 
 void validate_config(NodeId id, const ArchiveConfig& config) {
@@ -35,10 +36,10 @@ void validate_config(NodeId id, const ArchiveConfig& config) {
 class ArchiveNode final : public Node {
  public:
   ArchiveNode(const NodeContext& context, const ArchiveConfig& config)
-      : environment_{context, config, DataFiles(*context.file_system),
+      : environment_{context, config, DataFiles(context),
                      ArchiveLinks(context, config.archive_count, config.placement)},
         last_poll_time_(context.boot_time) {
-    environment_.files.set_time(context.boot_time);
+    environment_.files.poll(context.boot_time);
     open_server(context.boot_time);
   }
 
@@ -71,18 +72,18 @@ class ArchiveNode final : public Node {
       ++environment_.counters.malformed_messages;
       return;
     }
-    environment_.files.set_time(now);
     if (is_archive) environment_.links.handle_message(now, peer.index, *parsed);
     use_server(now, [&] { server_->handle_message(now, peer, *parsed); });
   }
 
   MonotonicTime poll(MonotonicTime now) override {
     last_poll_time_ = now;
-    environment_.files.set_time(now);
-    if (server_ && mount_generation_ != environment_.context.file_system->get_mount_generation()) {
+    environment_.files.poll(now);
+    if (const std::uint64_t generation = environment_.context.file_system->get_mount_generation();
+        generation != std::exchange(mount_generation_, generation)) {
       spdlog::warn("{}: the data directory has been unmounted", to_string(environment_.context.id));
       server_.reset();
-      environment_.files.close_files();
+      environment_.files.restart_disks();
     }
     if (!server_ && now >= reopen_time_) open_server(now);
     MonotonicTime deadline = environment_.links.poll(now);
@@ -110,7 +111,7 @@ class ArchiveNode final : public Node {
     visit("archive_blocks_conflicting_total", counters.conflicting_blocks);
     visit("archive_blocks_rejected_total", counters.rejected_blocks);
     visit("archive_messages_malformed_total", counters.malformed_messages);
-    visit("archive_io_errors_total", counters.io_errors);
+    visit("archive_io_errors_total", counters.io_errors + environment_.files.get_read_error_count());
     visit("archive_index_resets_total", counters.index_resets);
     if (server_) server_->visit_metrics(last_poll_time_, visitor);
   }
@@ -132,9 +133,12 @@ class ArchiveNode final : public Node {
   }
 
   void open_server(MonotonicTime now) {
+    if (!environment_.files.get_disks().is_ready()) {
+      reopen_time_ = now + kDiskPollInterval;
+      return;
+    }
     try {
       environment_.files.load_directory();
-      mount_generation_ = environment_.context.file_system->get_mount_generation();
       server_.emplace(now, environment_, is_index_corrupt_);
     } catch (const CorruptIndexError& error) {
       handle_corrupt_index(now, error);

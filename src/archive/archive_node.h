@@ -21,6 +21,9 @@ struct ArchiveConfig {
   std::uint32_t archive_count = 3;
   // The SQLite index. If empty, the index is held in memory and rebuilt from the data files on every boot.
   std::string index_path;
+  // The directories of the footage disks, relative to the data directory unless absolute. The runtime opens them as
+  // NodeContext::footage_disks.
+  std::vector<std::string> disks;
   // Measured in the node's running time, never on a wall clock.
   Duration retention = 30 * 24h;
   // Bounds the total size of the data files, by deleting the oldest footage before `retention` ends. 0 = no quota.
@@ -36,7 +39,7 @@ struct ArchiveConfig {
   std::set<NodeId> retired_nodes;
 };
 
-// Uses context.network and context.file_system, and reports on_durable(). Throws ConfigError if `config` is invalid.
+// Uses context.network and the context's disks, and reports on_durable(). Throws ConfigError if `config` is invalid.
 std::unique_ptr<Node> make_archive_node(const NodeContext& context, const ArchiveConfig& config);
 
 }  // namespace ridgeline

@@ -10,12 +10,13 @@ namespace {
 constexpr Duration kErrorRetryDelay = 500ms;
 constexpr Duration kErrorLogInterval = 10s;
 constexpr std::uint64_t kMaxUncommittedBytes = std::uint64_t{128} << 20;
-constexpr std::size_t kLargeInputBytes = std::size_t{256} << 10;
-constexpr std::size_t kLargeCommitBytes = std::size_t{16} << 20;
+// Beyond this, a block is rejected instead of waiting for a read, and any other request closes its connection.
+constexpr std::size_t kMaxWaitingBlocks = 256;
+constexpr std::size_t kMaxWaitingRequests = 16384;
 constexpr std::size_t kMaxPendingAcks = 32768;
-// Above the lag at which repair settles. Reads then take turns with commits block by block, and the scrub waits.
+// Above the lag at which repair settles. Reads then send one block per poll, and the scrub waits.
 constexpr Duration kOverloadLag = 150ms;
-// For all readers together, between two commits.
+// For all readers together, in one poll.
 constexpr std::size_t kReadStepBytes = std::size_t{4} << 20;
 
 }  // namespace
@@ -38,20 +39,21 @@ void ArchiveServer::Environment::report_error(MonotonicTime now, const std::exce
 
 ArchiveServer::ArchiveServer(MonotonicTime now, Environment& environment, bool is_index_discarded)
     : environment_(environment),
-      storage_(now, environment.files, environment.config, is_index_discarded, environment.context),
+      storage_(now, environment.files, environment.config, is_index_discarded),
       hold_server_(environment.context, environment.links, storage_.get_holds()),
       repair_pacer_(now),
       repair_fetcher_(environment.links, storage_, repair_pacer_),
       reconciler_(now, environment.context.id.index, environment.links, storage_, repair_fetcher_),
       fetch_server_(*environment.context.network, storage_) {}
 
-bool ArchiveServer::try_io(MonotonicTime now, const std::function<void()>& operation) {
+bool ArchiveServer::try_io(MonotonicTime now, const std::function<void()>& operation, bool is_commit) {
   try {
     operation();
     return true;
   } catch (const std::system_error& error) {
     environment_.report_error(now, error);
-    if (error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT) storage_.handle_disk_full(now);
+    if (error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT)
+      storage_.handle_disk_full(now, is_commit);
     return false;
   }
 }
@@ -75,6 +77,8 @@ void ArchiveServer::handle_disconnected(NodeId peer) {
   fetch_server_.remove_peer(peer);
   gateway_monitor_.remove_gateway(peer);
   pending_acks_.erase(peer);
+  committing_acks_.erase(peer);
+  std::erase_if(waiting_requests_, [&](const Request& request) { return request.peer == peer; });
   sent_clock_versions_.erase(peer);
   gateways_with_other_placement_.erase(peer);
 }
@@ -99,14 +103,53 @@ void ArchiveServer::report_epochs(MonotonicTime now, NodeId gateway) {
 }
 
 void ArchiveServer::handle_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
-  const bool has_succeeded = try_io(now, [&] {
+  if (const auto* request = std::get_if<StoreRequest>(&message); request != nullptr && peer.role == Role::kGateway) {
+    gateway_monitor_.handle_block(now, peer);
+    repair_pacer_.record_live_block(request->block.media.size());
+  }
+  ReadWaiter waiter;
+  const Outcome outcome = try_request(now, peer, message, waiter);
+  if (outcome == Outcome::kFailed) reset_connection(now, peer);
+  if (outcome != Outcome::kWaiting) return;
+  if (const auto* request = std::get_if<StoreRequest>(&message);
+      request != nullptr && waiting_requests_.size() >= kMaxWaitingBlocks) {
+    reject_block(peer, get_key(request->block.header));
+  } else if (waiting_requests_.size() >= kMaxWaitingRequests) {
+    reset_connection(now, peer);
+  } else {
+    waiting_requests_.push_back({peer, message, std::move(waiter)});
+  }
+}
+
+ArchiveServer::Outcome ArchiveServer::try_request(MonotonicTime now, NodeId peer, const ArchiveMessage& message,
+                                                  ReadWaiter& waiter) {
+  const auto dispatch = [&] {
     if (!dispatch_message(now, peer, message)) ++environment_.counters.malformed_messages;
+  };
+  bool is_done = false;
+  if (!try_io(now, [&] { is_done = waiter.try_run(now, dispatch); })) return Outcome::kFailed;
+  return is_done ? Outcome::kDone : Outcome::kWaiting;
+}
+
+void ArchiveServer::resume_requests(MonotonicTime now) {
+  std::set<NodeId> failed_peers;
+  waiting_requests_.remove_if([&](Request& request) {
+    const Outcome outcome = try_request(now, request.peer, request.message, request.waiter);
+    if (outcome == Outcome::kFailed) failed_peers.insert(request.peer);
+    return outcome != Outcome::kWaiting;
   });
-  if (!has_succeeded) reset_connection(now, peer);
+  for (const NodeId peer : failed_peers) reset_connection(now, peer);
+}
+
+void ArchiveServer::reject_block(NodeId gateway, BlockKey key) {
+  ++environment_.counters.rejected_blocks;
+  send_message(gateway, StoreReply{.rejected = {key}});
 }
 
 bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
   if (const auto* ping = std::get_if<Ping>(&message)) {
+    // Without pongs, the others time out and use another replica.
+    if (environment_.files.get_disks().is_stalled(kDataDirectory)) return true;
     if (peer.role == Role::kGateway) gateway_monitor_.handle_ping(now, peer, *ping, repair_pacer_.is_at_minimum());
     Pong pong = get_status(now);
     pong.ping_time = ping->send_time;
@@ -114,6 +157,8 @@ bool ArchiveServer::dispatch_message(MonotonicTime now, NodeId peer, const Archi
     pong.info = environment_.context.get_node_info();
     send_message(peer, pong);
     if (peer.role != Role::kGateway) return true;
+    if (const DiskReport disks{environment_.files.list_footage_disks()}; !disks.disks.empty())
+      send_message(peer, disks);
     const CameraClockReport report{environment_.camera_clocks.list_changes(sent_clock_versions_[peer])};
     if (!report.samples.empty()) send_message(peer, report);
     return true;
@@ -143,8 +188,9 @@ bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, con
     if (storage_.get_index().has_expired_after(camera, times.begin)) send_message(peer, ExpiryNotice{reply.exchange});
     // Blocks that could not be listed are no gap.
     if (!storage_.get_store().take_unreadable_file())
-      reply.coverage = {reconciler_.is_reconciled(camera),
-                        storage_.is_index_complete() && !reconciler_.has_placement_conflict()};
+      reply.coverage = {reconciler_.is_reconciled(camera), storage_.is_index_complete() &&
+                                                               !environment_.files.get_disks().has_offline_disk() &&
+                                                               !reconciler_.has_placement_conflict()};
     send_message(peer, std::move(reply));
     return true;
   };
@@ -204,15 +250,12 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
   const auto& [header, media] = request.block;
   const BlockKey key = get_key(header);
   if (key.camera > kMaxNodeIndex || key.number == kEndBlockNumber) return false;
-  gateway_monitor_.handle_block(now, gateway);
-  repair_pacer_.record_live_block(media.size());
   SegmentLog& log = storage_.get_log();
   const bool is_intact = is_media_intact(media.view(), request.checksum);
   if (!is_intact || !is_writable() ||
       log.get_uncommitted_bytes() >= std::min(kMaxUncommittedBytes, log.get_backlog_unit_bytes()) ||
       pending_acks_[gateway].size() >= kMaxPendingAcks) {
-    ++environment_.counters.rejected_blocks;
-    send_message(gateway, StoreReply{.rejected = {key}});
+    reject_block(gateway, key);
     return is_intact;
   }
 
@@ -233,50 +276,57 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
   return true;
 }
 
-// Commits and background work take turns in separate polls, so that acks leave before the background work starts and
-// neither can starve the other.
 MonotonicTime ArchiveServer::poll(MonotonicTime now) {
   update_placement_conflict();
-  const bool is_input_waiting = predict_waiting_input();
-  const bool is_background_turn = std::exchange(is_background_turn_, false);
-  MonotonicTime deadline = now;
-  if (is_background_turn || (!is_input_waiting && now < get_commit_deadline())) {
-    deadline = std::min(run_background_work(now), get_commit_deadline());
-  } else if (!is_input_waiting) {
-    commit_blocks(now);
-    is_background_turn_ = true;
-  }
-  repair_pacer_.update_rate(now, gateway_monitor_.get_lag(now));
+  resume_requests(now);
+  finish_commit(now);
+  if (now >= get_commit_deadline()) start_commit(now);
+  MonotonicTime deadline = run_background_work(now);
+  repair_pacer_.update_rate(now, get_lag(now));
   try_io(now, [&] { deadline = std::min(deadline, reconciler_.poll(now, gateway_monitor_.get_drained_time(now))); });
-  return std::max(now, deadline);
+  return std::max(now, std::min(deadline, get_commit_deadline()));
 }
 
-// A runtime passes input in bounded batches, so a large batch suggests that more is waiting. Blocking on the disk after
-// every batch would cap the throughput at one batch per sync.
-bool ArchiveServer::predict_waiting_input() {
-  const std::size_t uncommitted_bytes = storage_.get_log().get_uncommitted_bytes();
-  const std::size_t previous_bytes = std::exchange(uncommitted_bytes_at_last_poll_, uncommitted_bytes);
-  return uncommitted_bytes >= previous_bytes + kLargeInputBytes && uncommitted_bytes < kLargeCommitBytes;
+Duration ArchiveServer::get_lag(MonotonicTime now) const {
+  return gateway_monitor_.get_lag(now) + (now < commit_start_time_ + commit_duration_ + 1s ? commit_duration_ : 0s);
 }
 
 MonotonicTime ArchiveServer::get_commit_deadline() const {
-  return storage_.get_log().has_uncommitted_blocks() || !pending_acks_.empty() ? next_commit_time_ : kNever;
+  const SegmentLog& log = storage_.get_log();
+  return !log.is_committing() && (log.has_uncommitted_blocks() || !pending_acks_.empty()) ? next_commit_time_ : kNever;
 }
 
-void ArchiveServer::commit_blocks(MonotonicTime now) {
-  std::vector<BlockKey> keys;
-  can_commit_ = try_io(now, [&] { keys = storage_.commit_blocks(now); });
-  next_commit_time_ = now + (can_commit_ ? environment_.config.commit_interval : kErrorRetryDelay);
-  if (!can_commit_) return;
+void ArchiveServer::start_commit(MonotonicTime now) {
+  // Those of a failed commit are still there.
+  for (const auto& [gateway, keys] : std::exchange(pending_acks_, {})) {
+    committing_acks_[gateway].insert(committing_acks_[gateway].end(), keys.begin(), keys.end());
+  }
+  commit_start_time_ = now;
+  next_commit_time_ = now + environment_.config.commit_interval;
+  storage_.start_commit(now);
+  finish_commit(now);
+}
 
-  uncommitted_bytes_at_last_poll_ = 0;
+void ArchiveServer::finish_commit(MonotonicTime now) {
+  SegmentLog& log = storage_.get_log();
+  if (!log.is_committing()) return;
+  std::optional<std::vector<BlockKey>> result;
+  if (!try_io(
+          now, [&] { result = log.finish_commit(storage_.get_time(now)); }, /*is_commit=*/true)) {
+    can_commit_ = false;
+    next_commit_time_ = now + kErrorRetryDelay;
+  }
+  if (!result) return;
+  const std::vector<BlockKey>& keys = *result;
+  can_commit_ = true;
+  commit_duration_ += (now - commit_start_time_ - commit_duration_) / 4;
   ++environment_.counters.commits;
   environment_.counters.committed_blocks += keys.size();
   const auto report_durable = [&](const BlockKey& key) {
     environment_.context.observer->on_durable(key.camera, BlockId::from_number(key.number));
   };
   std::ranges::for_each(keys, report_durable);
-  for (auto& [gateway, acks] : std::exchange(pending_acks_, {})) {
+  for (auto& [gateway, acks] : std::exchange(committing_acks_, {})) {
     for (const StoreAck& ack : acks) {
       if (!std::ranges::binary_search(keys, ack.key)) report_durable(ack.key);
     }
@@ -287,7 +337,7 @@ void ArchiveServer::commit_blocks(MonotonicTime now) {
 
 MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
   MonotonicTime deadline = kNever;
-  const bool is_overloaded = gateway_monitor_.get_lag(now) > kOverloadLag;
+  const bool is_overloaded = get_lag(now) > kOverloadLag;
   const std::vector<NodeId> readers = fetch_server_.list_waiting_peers();
   for (const NodeId peer : readers) {
     const std::size_t step_bytes = is_overloaded ? 1 : kReadStepBytes / readers.size();
@@ -338,7 +388,9 @@ void ArchiveServer::visit_metrics(MonotonicTime now, const MetricVisitor& visito
   storage_.visit_metrics(visitor);
   visitor("archive_blocks_repaired_total", static_cast<double>(repair_fetcher_.get_repaired_block_count()));
   visitor("archive_repair_backlog_blocks", static_cast<double>(repair_fetcher_.get_queue().get_block_count()));
-  visitor("archive_lag_seconds", to_seconds(gateway_monitor_.get_lag(now)));
+  visitor("archive_lag_seconds", to_seconds(get_lag(now)));
+  const std::vector<DiskStatus> disks = environment_.files.list_footage_disks();
+  visitor("archive_disks_unwritable", static_cast<double>(std::ranges::count(disks, false, &DiskStatus::is_writable)));
   visitor("archive_drained", is_drained() ? 1 : 0);
   visitor("archive_bytes_served_total", static_cast<double>(fetch_server_.get_sent_bytes()));
 }

@@ -52,6 +52,13 @@ class ArchiveServer {
   void visit_metrics(MonotonicTime now, const MetricVisitor& visitor) const;
 
  private:
+  enum class Outcome : std::uint8_t { kDone, kWaiting, kFailed };
+  struct Request {
+    NodeId peer;
+    ArchiveMessage message;
+    ReadWaiter waiter;
+  };
+
   // These return false if `message` is malformed or not allowed from `peer`.
   bool dispatch_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
   bool dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message);
@@ -64,15 +71,21 @@ class ArchiveServer {
   [[nodiscard]] bool is_writable() const { return can_commit_ && storage_.has_room(); }
   // Whether this node is retiring, and every other has copied its footage.
   [[nodiscard]] bool is_drained() const;
+  Outcome try_request(MonotonicTime now, NodeId peer, const ArchiveMessage& message, ReadWaiter& waiter);
+  void reject_block(NodeId gateway, BlockKey key);
+  void resume_requests(MonotonicTime now);
+  // How long live blocks wait, on their way and for the disk.
+  [[nodiscard]] Duration get_lag(MonotonicTime now) const;
   [[nodiscard]] MonotonicTime get_commit_deadline() const;
-  bool predict_waiting_input();
-  void commit_blocks(MonotonicTime now);
+  void start_commit(MonotonicTime now);
+  // Does nothing while the commit runs.
+  void finish_commit(MonotonicTime now);
   MonotonicTime run_background_work(MonotonicTime now);
   void report_epochs(MonotonicTime now, NodeId gateway);
   void send_message(NodeId peer, const ArchiveMessage& message);
   void reset_connection(MonotonicTime now, NodeId peer);
   // Returns false if `operation` throws an I/O error.
-  bool try_io(MonotonicTime now, const std::function<void()>& operation);
+  bool try_io(MonotonicTime now, const std::function<void()>& operation, bool is_commit = false);
 
   Environment& environment_;
   Storage storage_;
@@ -82,17 +95,21 @@ class ArchiveServer {
   RepairFetcher repair_fetcher_;
   Reconciler reconciler_;
   FetchServer fetch_server_;
-  // The blocks to acknowledge after the next commit.
+  // The blocks to acknowledge after the next commit, and after the running one.
   std::map<NodeId, std::vector<StoreAck>> pending_acks_;
+  std::map<NodeId, std::vector<StoreAck>> committing_acks_;
+  // Listings, and blocks that are compared with a stored copy.
+  std::list<Request> waiting_requests_;
   std::set<NodeId> gateways_with_other_placement_;
   // The version of Environment::camera_clocks that each gateway has.
   std::map<NodeId, std::uint64_t> sent_clock_versions_;
   MonotonicTime next_commit_time_ = kDistantPast;
   MonotonicTime maintenance_retry_time_ = kDistantPast;
   MonotonicTime hold_retry_time_ = kDistantPast;
-  std::size_t uncommitted_bytes_at_last_poll_ = 0;
+  MonotonicTime commit_start_time_;
+  // An average.
+  Duration commit_duration_{};
   bool can_commit_ = true;
-  bool is_background_turn_ = false;
 };
 
 }  // namespace ridgeline::archive

@@ -15,12 +15,14 @@ constexpr Duration kBacklogPollInterval = 10ms;
 }  // namespace
 
 BackupImporter::BackupImporter(const NodeContext& context, const ArchiveConfig& config, std::span<const Disk> backup)
-    : files_(*context.file_system) {
+    : files_(context) {
   list_backup_files(backup);
+  files_.poll(context.boot_time);
+  if (files_.get_disks().has_offline_disk())
+    throw ConfigError("each of the node's archive.disks must be usable; remove a failed one from the list");
   const auto open_storage = [&](bool is_index_discarded) {
-    files_.set_time(context.boot_time);
     files_.load_directory();
-    storage_.emplace(context.boot_time, files_, config, is_index_discarded, context);
+    storage_.emplace(context.boot_time, files_, config, is_index_discarded);
   };
   try {
     open_storage(false);
@@ -70,13 +72,14 @@ void BackupImporter::import_holds(std::span<const Disk> backup) {
 }
 
 MonotonicTime BackupImporter::poll(MonotonicTime now) {
-  files_.set_time(now);
-  const SegmentLog& log = storage_->get_log();
+  files_.poll(now);
+  SegmentLog& log = storage_->get_log();
   const bool can_import = storage_->is_index_complete() && storage_->has_room() && log.has_spare_capacity();
   for (int step = 0; can_import && step < kRecordsPerStep && !backup_files_.empty() && !log.is_commit_large(); ++step) {
     import_next_record(storage_->get_time(now));
   }
-  storage_->commit_blocks(now);
+  storage_->start_commit(now);
+  log.finish_commit(storage_->get_time(now));
   if (backup_files_.empty()) return kNever;
   const MonotonicTime deadline = storage_->run_maintenance(now, /*defers_scrub=*/true);
   return can_import ? now : std::min(deadline, now + kBacklogPollInterval);

@@ -29,8 +29,8 @@ class BackupImporter {
     std::size_t remaining_files = 0;
   };
 
-  // `backup` has the directories of one node, and must outlive this object, like the disks of `context`. Throws
-  // ConfigError if it has no archive files, and otherwise like poll().
+  // `backup` has the directories of one node, and must outlive this object, like the disks of `context`, which have no
+  // queues. Throws ConfigError if it has no archive files, and otherwise like poll().
   BackupImporter(const NodeContext& context, const ArchiveConfig& config, std::span<const Disk> backup);
 
   // Does a bounded step. Returns when to call again, or kNever once everything is durable. Throws std::runtime_error if

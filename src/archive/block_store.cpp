@@ -5,9 +5,19 @@
 namespace ridgeline::archive {
 namespace {
 
-constexpr std::size_t kMaxCachedDirectories = 128;
+// One request to a disk. It takes about as long as the seek.
+constexpr std::size_t kMaxRunBytes = std::size_t{2} << 20;
+// What a block is charged at least, which bounds the lookups of one prefetch.
+constexpr std::size_t kMinBlockCostBytes = 4096;
+// They are on different disks, whose rates add up.
+constexpr int kReadAheadRecordCount = 4;
 // Starting an index query costs about as much as stepping through this many rows.
 constexpr int kLookupCostRows = 8;
+
+bool is_selected(const Extent& extent, TimeRange times, TimeRange skipped) {
+  const bool is_skipped = skipped.begin <= extent.times.begin && extent.times.end <= skipped.end;
+  return !is_skipped && (times == TimeRange{} || extent.times.overlaps(times));
+}
 
 // The extents that the blocks of `extent` form in its `record`, without `omitted_block`.
 std::vector<Extent> split_extent(const Extent& extent, const Record& record, BlockNumber omitted_block) {
@@ -39,19 +49,24 @@ std::optional<StoredBlock> BlockStore::find_first_block(CameraId camera, BlockRa
 
 std::optional<Extent> BlockStore::find_first_extent(CameraId camera, BlockRange blocks, TimeRange times,
                                                     TimeRange skipped) {
+  if (last_extent_change_count_ == index_.get_change_count() && last_extent_.camera == camera &&
+      last_extent_.blocks.begin <= blocks.begin && last_extent_.blocks.overlaps(blocks) &&
+      is_selected(last_extent_, times, skipped)) {
+    return last_extent_;
+  }
   std::optional<Extent> first;
   index_.visit_extents(camera, blocks, [&](const Extent& extent) {
-    const bool is_skipped = skipped.begin <= extent.times.begin && extent.times.end <= skipped.end;
-    if (!is_skipped && (times == TimeRange{} || extent.times.overlaps(times))) first = extent;
+    if (is_selected(extent, times, skipped)) first = last_extent_ = extent;
     return !first;
   });
+  if (first) last_extent_change_count_ = index_.get_change_count();
   return first;
 }
 
 std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent, BlockNumber number) {
-  const std::optional<const Record*> directory = load_directory(extent);
+  const auto directory = load_directory(extent);
   if (!directory) return std::nullopt;
-  if (const Record* record = *directory) {
+  if (const Record* record = directory->get()) {
     const auto entry = std::ranges::lower_bound(record->entries, number, {}, &RecordEntry::get_number);
     if (entry != record->entries.end() && get_key(entry->header) == BlockKey{extent.camera, number}) {
       return StoredBlock{*entry, extent.file};
@@ -62,31 +77,73 @@ std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent
   return std::nullopt;
 }
 
-std::optional<const Record*> BlockStore::load_directory(const Extent& extent) {
-  const std::pair location{extent.file, extent.record_offset};
-  if (const auto cached = directories_.find(location); cached != directories_.end()) return &cached->second;
-  ++directory_read_count_;
-  bool is_readable = true;
-  const auto read = [&](std::uint64_t offset, std::size_t size_bytes) {
-    std::optional<SharedBytes> bytes = files_.try_read_bytes(extent.file, offset, size_bytes);
-    is_readable = is_readable && bytes;
-    return std::move(bytes).value_or(SharedBytes());
-  };
-  std::optional<Record> record = read_directory(read, extent.record_offset);
-  if (!is_readable) {
-    report_read_error(extent.file, extent.record_offset, {extent.camera, extent.blocks});
+std::optional<std::shared_ptr<const Record>> BlockStore::load_directory(const Extent& extent) {
+  // Its disk is offline. IndexRebuilder decides whether the file is lost.
+  if (!files_.has_file(extent.file)) {
+    unreadable_file_ = extent.file;
     return std::nullopt;
   }
-  if (!record) return nullptr;
-  files_.convert_times(extent.file, *record);
-  if (directories_.size() >= kMaxCachedDirectories) directories_.clear();
-  return &directories_.emplace(location, std::move(*record)).first->second;
+  auto directory = cache_.get_directory(extent.file, extent.record_offset);
+  if (!directory) report_read_error(extent.file, extent.record_offset, {extent.camera, extent.blocks});
+  return directory;
+}
+
+std::size_t BlockStore::prefetch_media(CameraId camera, std::vector<BlockRange>& ranges, std::size_t max_bytes,
+                                       IoClass io_class, DiskTasks& tasks) {
+  std::vector<StoredBlock> run;
+  const auto start_run = [&] {
+    if (!run.empty()) tasks.push_back(cache_.prefetch_media(std::exchange(run, {}), io_class));
+  };
+  std::size_t total_bytes = 0;
+  try {
+    while (!ranges.empty() && total_bytes < max_bytes) {
+      const std::optional<StoredBlock> block = find_first_block(camera, ranges.back());
+      if (!block) {
+        ranges.pop_back();
+        continue;
+      }
+      const RecordEntry& entry = block->entry;
+      ranges.back().begin = entry.get_number() + 1;
+      total_bytes += std::max<std::size_t>(entry.media_size, kMinBlockCostBytes);
+      if (!block->is_committed()) continue;
+      if (!run.empty() && (run.back().file != block->file || run.back().entry.get_media_end() != entry.media_offset ||
+                           entry.get_media_end() - run.front().entry.media_offset > kMaxRunBytes)) {
+        start_run();
+      }
+      run.push_back(*block);
+    }
+  } catch (const ReadPending& pending) {
+    tasks.push_back(pending.task);
+  }
+  start_run();
+  return total_bytes;
+}
+
+void BlockStore::prefetch_directories(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped,
+                                      Duration stride, std::size_t max_count) {
+  index_.visit_extents(camera, blocks, [&](const Extent& extent) {
+    if (!is_selected(extent, times, skipped) || !files_.has_file(extent.file)) return true;
+    cache_.prefetch_directory(extent.file, extent.record_offset);
+    if (stride > 0s) {
+      const UtcTime first = skipped.contains(extent.times.begin) ? skipped.end : extent.times.begin;
+      const UtcTime last = first + std::max<Duration>(extent.times.end - 1us - first, 0us) / stride * stride;
+      skipped = {last, last + stride};
+    }
+    return --max_count > 0;
+  });
+}
+
+void BlockStore::read_ahead(BlockKey key) {
+  int record_count = 0;
+  index_.visit_extents(key.camera, BlockRange{key.number}, [&](const Extent& extent) {
+    if (files_.has_file(extent.file)) cache_.read_record_ahead(extent.file, extent.record_offset);
+    return ++record_count < kReadAheadRecordCount;
+  });
 }
 
 std::optional<SharedBytes> BlockStore::read_media(const StoredBlock& block) {
   if (!block.is_committed()) return block.uncommitted_media;
-  std::optional<SharedBytes> media =
-      files_.try_read_bytes(block.file, block.entry.media_offset, block.entry.media_size);
+  std::optional<SharedBytes> media = cache_.get_media(block);
   if (!media) {
     const BlockKey key = get_key(block.entry.header);
     const BlockRange blocks{key.number, key.number + 1};
@@ -113,9 +170,9 @@ void BlockStore::report_read_error(FileNumber file, std::uint64_t offset, Camera
 void BlockStore::remove_damaged_block(const StoredBlock& block) {
   const BlockKey key = get_key(block.entry.header);
   const BlockRange damaged{key.number, key.number + 1};
-  log_.remove_block(block);
   const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {}, kNoTimes);
-  const Record* record = extent && extent->file == block.file ? load_directory(*extent).value_or(nullptr) : nullptr;
+  const auto record = extent && extent->file == block.file ? load_directory(*extent).value_or(nullptr) : nullptr;
+  log_.remove_block(block);
   if (record != nullptr) index_.replace_extent(*extent, split_extent(*extent, *record, key.number));
   report_loss(key.camera, damaged);
 }

@@ -3,13 +3,13 @@
 #include <set>
 
 #include "archive/extent_index.h"
-#include "archive/segment_log.h"
+#include "archive/read_cache.h"
 
 namespace ridgeline::archive {
 
 // One node's blocks, whether in the segment log or in chunk files. A block that fails verification is forgotten and
 // reported by take_lost_ranges(). One that cannot be read is reported too, but stays, since the error may pass. Methods
-// throw like SqliteDatabase's.
+// throw like SqliteDatabase's, and those that need a data file also throw ReadPending.
 class BlockStore {
  public:
   BlockStore(DataFiles& files, SegmentLog& log, ExtentIndex& index) : files_(files), log_(log), index_(index) {}
@@ -21,9 +21,17 @@ class BlockStore {
   std::optional<StoredBlock> find_block_in_extent(const Extent& extent, BlockNumber number);
   // Empty if the media is damaged or unreadable.
   std::optional<SharedBytes> read_media(const StoredBlock& block);
-  // Makes the next access read the directory from the disk.
-  void evict_directory(const Extent& extent) { directories_.erase({extent.file, extent.record_offset}); }
-
+  // Starts to read the media of the first blocks in `ranges`, which are in descending order, and removes those from
+  // them. Returns the bytes, and adds the reads to `tasks`. Stops at `max_bytes`, or where a directory is not yet read.
+  std::size_t prefetch_media(CameraId camera, std::vector<BlockRange>& ranges, std::size_t max_bytes, IoClass io_class,
+                             DiskTasks& tasks);
+  // Starts to read the directories of the first `max_count` extents that find_first_block() would need for one block
+  // every `stride` after `skipped`, or for all.
+  void prefetch_directories(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped, Duration stride,
+                            std::size_t max_count);
+  // Prepares for sequential reads from block `key` on.
+  void read_ahead(BlockKey key);
+  ReadCache& get_cache() { return cache_; }
   // The file that a call has skipped blocks of since the last call, because it is unreadable.
   std::optional<FileNumber> take_unreadable_file() { return std::exchange(unreadable_file_, std::nullopt); }
   // Whether a read of this block of the log has ever failed.
@@ -48,11 +56,10 @@ class BlockStore {
   std::vector<CameraRange> take_lost_ranges() { return std::exchange(lost_ranges_, {}); }
   [[nodiscard]] bool has_lost_ranges() const { return !lost_ranges_.empty(); }
   [[nodiscard]] std::uint64_t get_damaged_block_count() const { return damaged_block_count_; }
-  [[nodiscard]] std::uint64_t get_directory_read_count() const { return directory_read_count_; }
 
  private:
   // Null if the directory is damaged, and empty if it is unreadable.
-  std::optional<const Record*> load_directory(const Extent& extent);
+  std::optional<std::shared_ptr<const Record>> load_directory(const Extent& extent);
   std::optional<Extent> find_first_extent(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped);
   void remove_damaged_block(const StoredBlock& block);
   void report_read_error(FileNumber file, std::uint64_t offset, CameraRange range);
@@ -61,13 +68,15 @@ class BlockStore {
   DataFiles& files_;
   SegmentLog& log_;
   ExtentIndex& index_;
-  std::map<std::pair<FileNumber, std::uint64_t>, Record> directories_;
+  ReadCache cache_{files_};
+  // Spares a query per block. Valid for this ExtentIndex::get_change_count().
+  Extent last_extent_{.blocks = {0, 0}};
+  std::uint64_t last_extent_change_count_ = 0;
   // The ends of the reported ranges, by the offset of a record in a chunk file, or of a block's media in a segment.
   std::map<std::pair<FileNumber, std::uint64_t>, std::set<BlockNumber>> read_errors_;
   std::optional<FileNumber> unreadable_file_;
   std::vector<CameraRange> lost_ranges_;
   std::uint64_t damaged_block_count_ = 0;
-  std::uint64_t directory_read_count_ = 0;
 };
 
 }  // namespace ridgeline::archive

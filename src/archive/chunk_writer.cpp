@@ -7,7 +7,7 @@
 namespace ridgeline::archive {
 namespace {
 
-constexpr std::size_t kMaxRunBytes = std::size_t{2} << 20;
+constexpr std::size_t kMaxRunBytes = std::size_t{3} << 20;
 // Bounds the files' share of the page cache, and the time of each sync.
 constexpr std::size_t kMaxUnsyncedBytes = std::size_t{16} << 20;
 
@@ -26,7 +26,8 @@ ChunkWriter::ChunkWriter(std::span<const StoredBlock> blocks, std::unique_ptr<Fi
     lay_out_record({candidates.begin(), record_end});
     blocks = blocks.subspan(record_end - candidates.begin());
   }
-  std::iota(unread_indices_.begin(), unread_indices_.end(), 0);
+  std::iota(unread_indices_.rbegin(), unread_indices_.rend(), 0);
+  if (options.reads_in_output_order) return;
   std::ranges::sort(unread_indices_, std::greater(),
                     [&](std::uint32_t index) { return copies_[index].source.entry.media_offset; });
 }
@@ -34,7 +35,7 @@ ChunkWriter::ChunkWriter(std::span<const StoredBlock> blocks, std::unique_ptr<Fi
 void ChunkWriter::lay_out_record(std::span<const StoredBlock> blocks) {
   Record record{.offset = output_size_};
   for (const StoredBlock& block : blocks) record.entries.push_back(block.entry);
-  buffer_.add_piece(record.offset, encode_directory(record));
+  directories_[record.offset] = encode_directory(record);
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     copies_.push_back({blocks[index], record.offset, record.entries[index].media_offset});
   }
@@ -75,6 +76,7 @@ std::size_t ChunkWriter::read_next_block() {
   unread_indices_.pop_back();
   BlockCopy& copy = copies_[index];
   const RecordEntry& entry = copy.source.entry;
+  if (auto directory = directories_.extract(copy.record_offset)) buffer_.add_piece(directory.key(), directory.mapped());
   try {
     SharedBytes media = segment_->read(entry.media_offset, entry.media_size);
     if (is_media_intact(media.view(), entry.checksum)) {
@@ -101,7 +103,7 @@ void ChunkWriter::sync_output() {
   output_->sync();
   unsynced_bytes_ = 0;
   output_->evict_pages(output_size_);
-  if (!options_.evicts_segment || unread_indices_.empty()) return;
+  if (!options_.evicts_segment || options_.reads_in_output_order || unread_indices_.empty()) return;
   segment_->evict_pages(copies_[unread_indices_.back()].source.entry.media_offset);
 }
 

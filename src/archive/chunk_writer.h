@@ -24,6 +24,8 @@ class ChunkWriter {
     std::size_t buffer_bytes = 0;
     // Whether to drop the segment's pages from the page cache once they have been read.
     bool evicts_segment = false;
+    // For a segment on an SSD: the writes are then sequential, with a small buffer.
+    bool reads_in_output_order = false;
   };
 
   // Requires at least one block, in key order, and an empty `output`.
@@ -53,9 +55,11 @@ class ChunkWriter {
   Options options_;
   std::vector<BlockCopy> copies_;
   std::uint64_t output_size_ = 0;
-  // Both index `copies_`. The first is sorted by descending offset in the segment.
+  // Both index `copies_`. The first has the next block to read at its back.
   std::vector<std::uint32_t> unread_indices_;
   std::vector<std::uint32_t> failed_indices_;
+  // By offset. Each joins the buffer with the first block of its record.
+  std::map<std::uint64_t, SharedBytes> directories_;
   WriteBuffer buffer_;
   std::size_t unsynced_bytes_ = 0;
   bool is_finished_ = false;

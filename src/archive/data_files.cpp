@@ -1,87 +1,91 @@
 #include "archive/data_files.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
-#include <algorithm>
-#include <array>
-#include <charconv>
-#include <system_error>
+#include <numeric>
 
 namespace ridgeline::archive {
 namespace {
 
-constexpr std::size_t kNumberDigits = 16;
-// By FileKind.
-constexpr std::array<std::string_view, 3> kSuffixes = {".v1.segment", ".v1.chunks", ".v1.partial"};
-constexpr std::size_t kMaxOpenFiles = 64;
-constexpr std::size_t kMaxReadErrorLocations = 4096;
-constexpr int kReadAttemptCount = 3;
 constexpr Duration kReadErrorGracePeriod = 30s;
 // XFS frees the space of a removed file in the background, and Btrfs at its next commit, every 30 s.
 constexpr Duration kMaxFreeingDelay = 40s;
-constexpr std::size_t kProbeBytes = 4096;
-// The location of the errors in opening a file.
-constexpr std::uint64_t kInodeOffset = std::numeric_limits<std::uint64_t>::max();
-// Twice a commit of 400 cameras. Smaller commits stay in the page cache, where replays of the last minutes find them
-// without a seek per block. Larger ones show heavy load, under which filling the cache is the bottleneck.
-constexpr std::size_t kMinDirectAppendBytes = 1'500'000;
+
+// An interrupted task may have renamed a partial file.
+std::monostate remove_data_file(FileSystem& file_system, FileNumber number, FileKind kind) {
+  try {
+    file_system.remove_file(format_file_name(number, kind));
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    if (kind == FileKind::kPartial) remove_data_file(file_system, number, FileKind::kChunks);
+  }
+  return {};
+}
 
 }  // namespace
 
-std::optional<std::pair<FileNumber, FileKind>> parse_file_name(std::string_view name) {
-  FileNumber number = 0;
-  const char* number_end = std::from_chars(name.begin(), name.end(), number).ptr;
-  if (number_end != name.begin() + kNumberDigits || number <= 0) return std::nullopt;
-  const std::string_view suffix = name.substr(kNumberDigits);
-  const auto* match = std::ranges::find(kSuffixes, suffix);
-  if (match != kSuffixes.end()) return std::pair{number, static_cast<FileKind>(match - kSuffixes.begin())};
-  if (!suffix.starts_with(".v") || suffix.starts_with(".v1.")) return std::nullopt;
-  throw ConfigError(fmt::format("archive file {} has an unsupported format version; this program reads v1", name));
-}
-
-bool is_damage_error(const std::system_error& error) {
-  const int code = error.code().value();
-  return code == EIO || code == EBADMSG || code == EUCLEAN || code == ENODATA;
-}
-
-std::string format_file_name(FileNumber number, FileKind kind) {
-  return fmt::format("{:0{}}{}", number, kNumberDigits, kSuffixes.at(static_cast<std::size_t>(kind)));
-}
-
 void DataFiles::load_directory() {
-  files_.clear();
-  open_files_.clear();
-  used_bytes_ = 0;
-  const std::vector<std::string> names = file_system_.list_files();
+  const std::vector<std::string> names = disks_.get_file_system(kDataDirectory).list_files();
+  replace_files(kDataDirectory, names);
   std::set<StorageTime> file_times;
-  for (const std::string& name : names) {
-    const auto parsed = parse_file_name(name);
-    if (!parsed) continue;
-    files_.emplace(parsed->first, DataFile{.kind = parsed->second});
-    file_times.insert(get_creation_time(parsed->first));
-  }
+  for (const auto& [number, file] : files_) file_times.insert(file_times.end(), get_creation_time(number));
   clock_jumps_ = {names, file_times};
   last_number_ = std::max(last_number_, clock_jumps_.get_resume_time().time_since_epoch().count());
+}
+
+void DataFiles::poll(MonotonicTime now) {
+  now_ = now;
+  std::erase_if(removals_, [](const DiskTaskPointer<>& removal) { return removal->is_done; });
+  apply_changes(disks_.poll(now));
+}
+
+void DataFiles::apply_changes(const std::vector<DiskSet::Change>& changes) {
+  for (const auto& [disk, names] : changes) replace_files(disk, names);
+  disk_change_count_ += changes.size();
+}
+
+void DataFiles::replace_files(DiskIndex disk, const std::vector<std::string>& names) {
+  std::erase_if(files_, [&](const auto& entry) { return entry.second.disk == disk; });
+  used_bytes_[disk] = 0;
+  for (const std::string& name : names) {
+    const auto parsed = parse_file_name(name);
+    if (!parsed || !files_.emplace(parsed->first, DataFile{parsed->second, disk}).second) continue;
+    last_number_ = std::max(last_number_, parsed->first);
+    if (disk != kDataDirectory && parsed->second == FileKind::kPartial) remove_file(parsed->first);
+  }
+  std::erase_if(read_errors_, [&](const auto& entry) { return !has_file(entry.first); });
+}
+
+std::vector<DiskStatus> DataFiles::list_footage_disks() const {
+  std::vector<DiskStatus> statuses;
+  for (DiskIndex disk = 1; disk < disks_.get_count(); ++disk) {
+    statuses.emplace_back(disks_.get_status(disk)).used_bytes = used_bytes_[disk];
+  }
+  return statuses;
 }
 
 void DataFiles::convert_times(FileNumber number, Record& record) const {
   clock_jumps_.convert_times(get_creation_time(number), record);
 }
 
-std::vector<FileNumber> DataFiles::list_files(FileKind kind) const {
+std::vector<FileNumber> DataFiles::list_files(FileKind kind, std::optional<DiskIndex> disk) const {
   std::vector<FileNumber> numbers;
   for (const auto& [number, file] : files_) {
-    if (file.kind == kind) numbers.push_back(number);
+    if (file.kind == kind && file.disk == disk.value_or(file.disk)) numbers.push_back(number);
   }
   return numbers;
 }
 
+std::uint64_t DataFiles::get_used_bytes() const { return std::reduce(used_bytes_.begin(), used_bytes_.end()); }
+
 std::uint64_t DataFiles::get_free_bytes() {
-  try {
-    return file_system_.get_free_bytes();
-  } catch (const std::system_error&) {
-    return 0;
-  }
+  return disks_.has_footage_disks() ? disks_.get_footage_free_bytes() : get_log_free_bytes();
+}
+
+std::uint64_t DataFiles::get_log_free_bytes() try {
+  return disks_.get_file_system(kDataDirectory).get_free_bytes();
+} catch (const std::system_error&) {
+  return 0;
 }
 
 std::uint64_t DataFiles::count_recently_removed_bytes() {
@@ -95,170 +99,83 @@ std::uint64_t DataFiles::count_recently_removed_bytes() {
 // The probe has a new name each time, so it avoids damaged inodes. A boot deletes those that are left.
 bool DataFiles::is_disk_offline() {
   if (online_time_ == now_) return false;
-  const std::string name = format_file_name(++last_number_, FileKind::kPartial);
-  const auto fails_as_damaged = [](const auto& operation) {
-    try {
-      operation();
-      return false;
-    } catch (const std::system_error& error) {
-      return is_damage_error(error);
-    }
-  };
-  const bool has_failed = fails_as_damaged([&] {
-    const SharedBytes content{Bytes(kProbeBytes)};
-    const std::unique_ptr<File> file = file_system_.open_file(name);
-    file->append({&content, 1});
-    file->sync();
-    file->evict_pages(kProbeBytes);
-    file->read(0, kProbeBytes);
-  });
-  if (fails_as_damaged([&] { file_system_.remove_file(name); }) || has_failed) return true;
+  try {
+    probe_disk(disks_.get_file_system(kDataDirectory), format_file_name(++last_number_, FileKind::kPartial));
+  } catch (const std::system_error& error) {
+    if (is_damage_error(error)) return true;
+  }
   online_time_ = now_;
   return false;
 }
 
 void DataFiles::set_size(FileNumber number, std::uint64_t size_bytes) {
-  used_bytes_ += size_bytes - std::exchange(files_.at(number).size_bytes, size_bytes);
+  DataFile& file = files_.at(number);
+  used_bytes_[file.disk] += size_bytes - std::exchange(file.size_bytes, size_bytes);
 }
 
-FileNumber DataFiles::add_file(FileKind kind, StorageTime now) {
-  return files_.emplace(allocate_number(now), DataFile{.kind = kind}).first->first;
+FileNumber DataFiles::add_file(FileKind kind, StorageTime now, DiskIndex disk) {
+  return files_.emplace(allocate_number(now), DataFile{kind, disk}).first->first;
 }
 
 FileNumber DataFiles::allocate_number(StorageTime now) {
-  last_number_ = std::max(last_number_ + 1, now.time_since_epoch().count());
-  return last_number_;
-}
-
-void DataFiles::append_and_sync(FileNumber number, std::span<const SharedBytes> pieces) {
-  const bool is_new = get_size(number) == 0;
-  std::size_t size_bytes = 0;
-  for (const SharedBytes& piece : pieces) size_bytes += piece.size();
-  const bool is_direct = size_bytes >= kMinDirectAppendBytes;
-  if (is_direct) files_.at(number).direct_bytes += size_bytes;
-  File& file = open_file(number);
-  file.set_direct_writes(is_direct);
-  try {
-    file.append(pieces);
-  } catch (const std::system_error&) {
-    set_size(number, file.get_size());
-    throw;
-  }
-  set_size(number, file.get_size());
-  file.sync();
-  if (is_new) file_system_.sync_directory();
-}
-
-std::unique_ptr<File> DataFiles::open_unshared_file(FileNumber number) {
-  return file_system_.open_file(format_file_name(number, files_.at(number).kind));
-}
-
-void DataFiles::publish_file(FileNumber number) {
-  file_system_.rename_file(format_file_name(number, FileKind::kPartial), format_file_name(number, FileKind::kChunks));
-  files_.at(number).kind = FileKind::kChunks;
-  file_system_.sync_directory();
+  return last_number_ = std::max(last_number_ + 1, now.time_since_epoch().count());
 }
 
 FileNumber DataFiles::renumber_file(FileNumber number, StorageTime now) {
   const FileNumber new_number = allocate_number(now);
-  file_system_.rename_file(format_file_name(number, FileKind::kChunks),
-                           format_file_name(new_number, FileKind::kChunks));
-  open_files_.erase(number);
+  disks_.get_file_system(get_disk(number))
+      .rename_file(get_name(number), format_file_name(new_number, FileKind::kChunks));
   files_.emplace(new_number, files_.extract(number).mapped());
   return new_number;
 }
 
 void DataFiles::remove_file(FileNumber number) {
   if (!has_file(number)) return;
-  open_files_.erase(number);
-  try {
-    file_system_.remove_file(format_file_name(number, files_.at(number).kind));
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_such_file_or_directory && (!is_damage_error(error) || is_disk_offline())) throw;
+  const auto [kind, disk, size_bytes] = files_.at(number);
+  const auto remove = [number, kind = kind](FileSystem& file_system) {
+    return remove_data_file(file_system, number, kind);
+  };
+  if (disk != kDataDirectory) {
+    removals_.push_back(disks_.start_task(disk, IoClass::kBackground, remove));
+    disks_.record_growth(disk, -static_cast<std::int64_t>(size_bytes));
+  } else {
+    // At once, since the index may need the space.
+    try {
+      remove(disks_.get_file_system(disk));
+    } catch (const std::system_error& error) {
+      if (!is_damage_error(error) || is_disk_offline()) throw;
+    }
   }
-  first_error_times_.erase(number);
+  read_errors_.erase(number);
   count_recently_removed_bytes();
-  recent_removals_.emplace_back(now_, get_size(number));
+  recent_removals_.emplace_back(now_, size_bytes);
   set_size(number, 0);
   files_.erase(number);
 }
 
-bool DataFiles::try_access(FileNumber number, std::uint64_t offset, const std::function<void(File&)>& access) {
-  std::pair location{number, kInodeOffset};
-  const auto clear_errors = [&] {
-    if (read_error_counts_.erase(location) > 0) first_error_times_.erase(number);
-  };
-  try {
-    File& file = open_file(number);
-    clear_errors();
-    location.second = offset;
-    access(file);
-    clear_errors();
-    return true;
-  } catch (const std::system_error& error) {
-    if (!is_damage_error(error)) throw;
-    first_error_times_.try_emplace(number, now_);
-    if (read_error_counts_.size() >= kMaxReadErrorLocations) read_error_counts_.clear();
-    int& error_count = read_error_counts_[location];
-    error_count = std::min(error_count + 1, kReadAttemptCount);
-    if (error_count < kReadAttemptCount) throw;
-    return false;
+void DataFiles::record_read(FileNumber number, std::uint64_t offset, bool has_failed) {
+  if (!has_file(number)) return;
+  if (has_failed) {
+    if (read_errors_.try_emplace(number, ReadError{now_, offset}).second)
+      spdlog::error("cannot read {} in {} at offset {}", get_name(number), disks_.get_status(get_disk(number)).name,
+                    offset);
+    disks_.report_error(get_disk(number));
+  } else if (const auto error = read_errors_.find(number);
+             error != read_errors_.end() && error->second.offset == offset) {
+    read_errors_.erase(error);
   }
-}
-
-std::optional<SharedBytes> DataFiles::try_read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes) {
-  SharedBytes bytes;
-  if (has_file(number) && !try_access(number, offset, [&](File& file) { bytes = file.read(offset, size_bytes); })) {
-    return std::nullopt;
-  }
-  return bytes;
 }
 
 void DataFiles::require_persistent_errors(FileNumber number) {
-  const auto first = first_error_times_.find(number);
-  if (first == first_error_times_.end()) return;
-  if (now_ >= first->second + kReadErrorGracePeriod) {
-    if (!is_disk_offline()) return;
-    first->second = now_;
+  if (!has_file(number)) throw std::system_error(EIO, std::generic_category(), "read a file of an offline disk");
+  const auto error = read_errors_.find(number);
+  if (error == read_errors_.end()) return;
+  if (now_ >= error->second.time + kReadErrorGracePeriod) {
+    // The errors would have taken a failed footage disk offline.
+    if (get_disk(number) != kDataDirectory || !is_disk_offline()) return;
+    error->second.time = now_;
   }
-  throw std::system_error(EIO, std::generic_category(), "read " + format_file_name(number, files_.at(number).kind));
-}
-
-SharedBytes DataFiles::read_bytes(FileNumber number, std::uint64_t offset, std::size_t size_bytes) {
-  // Once the grace period has passed, each further bad sector must not cost a pause and another scan of the file.
-  const auto first_error = first_error_times_.find(number);
-  if (first_error != first_error_times_.end() && now_ >= first_error->second + kReadErrorGracePeriod) {
-    for (int attempt = 1; attempt < kReadAttemptCount; ++attempt) {
-      try {
-        if (std::optional<SharedBytes> bytes = try_read_bytes(number, offset, size_bytes)) return *std::move(bytes);
-        break;
-      } catch (const std::system_error& error) {
-        if (!is_damage_error(error)) throw;
-      }
-    }
-  }
-  std::optional<SharedBytes> bytes = try_read_bytes(number, offset, size_bytes);
-  if (!bytes) require_persistent_errors(number);
-  return std::move(bytes).value_or(SharedBytes());
-}
-
-ReadFunction DataFiles::make_reader(FileNumber number) {
-  return
-      [this, number](std::uint64_t offset, std::size_t size_bytes) { return read_bytes(number, offset, size_bytes); };
-}
-
-RecordScanner DataFiles::make_scanner(FileNumber number) {
-  std::uint64_t size_bytes = 0;
-  if (!try_access(number, kInodeOffset, [&](File& file) { size_bytes = file.get_size(); }))
-    require_persistent_errors(number);
-  if (get_size(number) == 0) set_size(number, size_bytes);
-  return {make_reader(number), size_bytes};
-}
-
-File& DataFiles::open_file(FileNumber number) {
-  if (const auto found = open_files_.find(number); found != open_files_.end()) return *found->second;
-  if (open_files_.size() >= kMaxOpenFiles) open_files_.clear();
-  return *open_files_.emplace(number, open_unshared_file(number)).first->second;
+  throw std::system_error(EIO, std::generic_category(), "read " + get_name(number));
 }
 
 }  // namespace ridgeline::archive

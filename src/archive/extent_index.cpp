@@ -81,6 +81,7 @@ ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_
 }
 
 void ExtentIndex::clear() {
+  ++change_count_;
   database_.reset();
   database_.run_transaction([&] { create_schema(); });
 }
@@ -380,11 +381,13 @@ bool ExtentIndex::is_in_reversal(const Extent& extent) {
 }
 
 void ExtentIndex::delete_extent(const Extent& extent) {
+  ++change_count_;
   database_.execute("DELETE FROM extents WHERE camera = ? AND end_block = ?",
                     {extent.camera, to_column(extent.blocks.end)});
 }
 
 void ExtentIndex::delete_file_rows(FileNumber number) {
+  ++change_count_;
   database_.execute("DELETE FROM extents WHERE file = ?", {number});
   database_.execute("DELETE FROM files WHERE number = ?", {number});
 }

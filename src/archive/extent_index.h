@@ -63,6 +63,8 @@ class ExtentIndex {
   void mark_file_held(FileNumber number);
   void unmark_held_files();
   void clear();
+  // Changes whenever an extent is removed.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   SqliteDatabase& get_database() { return database_; }
 
   std::vector<ChunkFile> list_files();
@@ -109,6 +111,7 @@ class ExtentIndex {
   void delete_file_rows(FileNumber number);
 
   SqliteDatabase database_;
+  std::uint64_t change_count_ = 0;
 };
 
 }  // namespace ridgeline::archive

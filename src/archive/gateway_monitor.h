@@ -7,7 +7,7 @@
 namespace ridgeline::archive {
 
 // Tells an archive node how far it is behind the gateways. A ping follows the blocks on its connection, so its delay
-// includes every queue on their way: in the gateway, on the link, and behind this node's disk.
+// includes every queue on their way: in the gateway, on the link, and behind this node's thread.
 class GatewayMonitor {
  public:
   // If `is_repair_idle`, a persistent delay is not this node's doing, and slowly becomes the base delay.

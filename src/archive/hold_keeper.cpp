@@ -6,6 +6,7 @@ namespace ridgeline::archive {
 namespace {
 
 constexpr int kBlocksPerStep = 16;
+constexpr std::size_t kPrefetchBytes = std::size_t{4} << 20;
 
 }  // namespace
 
@@ -40,7 +41,7 @@ HoldKeeper::Progress HoldKeeper::release_file(const ChunkFile& file, bool is_dis
     if (!log_.has_spare_capacity()) return Progress::kWait;
     if (step == kBlocksPerStep) return Progress::kContinue;
     store_.take_unreadable_file();
-    copy_next_block();
+    if (!waiter_.try_run(files_.get_time(), [&] { copy_next_block(); })) return Progress::kWait;
     if (store_.take_unreadable_file()) {
       job_.file = 0;
       keep_file(file);
@@ -67,9 +68,14 @@ bool HoldKeeper::start_job(FileNumber file) {
 void HoldKeeper::copy_next_block() {
   auto& [camera, blocks] = job_.ranges.front();
   const std::optional<StoredBlock> block = store_.find_first_block(camera, blocks);
-  if (!block) {
-    job_.ranges.pop_front();
-  } else if (std::optional<SharedBytes> media = store_.read_media(*block)) {
+  if (!block) return job_.ranges.pop_front();
+  if (get_key(block->entry.header) >= job_.prefetch_end) {
+    std::vector<BlockRange> unread{blocks};
+    job_.reads.clear();
+    store_.prefetch_media(camera, unread, kPrefetchBytes, IoClass::kBackground, job_.reads);
+    job_.prefetch_end = {camera, unread.empty() ? blocks.end : unread.back().begin};
+  }
+  if (std::optional<SharedBytes> media = store_.read_media(*block)) {
     log_.add_block(block->entry, std::move(*media));
     job_.last_copied_key = get_key(block->entry.header);
     blocks.begin = block->entry.get_number() + 1;
@@ -77,6 +83,7 @@ void HoldKeeper::copy_next_block() {
 }
 
 std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now, ExpiryLimit limit) {
+  FileSystem& file_system = files_.get_disks().get_file_system(files_.get_disk(file.number));
   std::unique_ptr<File> handle;
   std::uint64_t end_offset = 0;
   std::vector<Extent> extents = index_.list_file_extents(file.number);
@@ -85,7 +92,7 @@ std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now, Ex
   ChunkFile kept{.newest_stored_at = file.newest_stored_at};
   bool can_shrink = false;
   try {
-    handle = files_.open_unshared_file(file.number);
+    handle = file_system.open_file(files_.get_name(file.number));
     end_offset = handle->get_size();
     for (const Extent& extent : extents) {
       if (!is_held(extent) || records.contains(extent.record_offset)) continue;
@@ -113,7 +120,7 @@ std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now, Ex
   index_.expire_file(file.number, limit);
   index_.add_file(kept, extents);
   keep_file(kept);
-  files_.get_file_system().sync_directory();
+  file_system.sync_directory();
   records[end_offset] = end_offset;
   std::uint64_t hole_offset = 0;
   for (const auto& [record_offset, record_end] : records) {

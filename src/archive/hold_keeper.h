@@ -44,6 +44,9 @@ class HoldKeeper {
     std::deque<CameraRange> ranges;
     std::optional<BlockKey> last_copied_key;
     bool has_held_extents = false;
+    // Of the first range, up to `prefetch_end`.
+    DiskTasks reads;
+    BlockKey prefetch_end;
   };
 
   [[nodiscard]] bool is_held(const Extent& extent) const;
@@ -58,6 +61,7 @@ class HoldKeeper {
   BlockStore& store_;
   const HoldStore& holds_;
   Job job_;
+  ReadWaiter waiter_;
   std::optional<std::uint64_t> applied_release_count_;
   bool has_skipped_files_ = false;
   std::uint64_t held_bytes_ = 0;

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "archive/data_files.h"
+#include "archive/file_reader.h"
 #include "wire/message_codec.h"
 
 namespace ridgeline::archive {

@@ -5,9 +5,11 @@
 namespace ridgeline::archive {
 namespace {
 
-constexpr int kRecordsPerStep = 32;
-// With more absent files than this, the index belongs to another disk, and clearing it is quicker than deleting rows.
-constexpr std::ptrdiff_t kMaxAbsentFiles = 64;
+// With more absent files than this, and than present ones, clearing the index is quicker than deleting rows.
+constexpr std::size_t kMaxAbsentFiles = 64;
+// A disk that returns sooner, as after a bus reset, needs neither a scan nor a refill.
+constexpr Duration kOfflineGracePeriod = 30s;
+constexpr std::size_t kScansPerDisk = 2;
 
 }  // namespace
 
@@ -17,51 +19,83 @@ IndexRebuilder::IndexRebuilder(DataFiles& files, ExtentIndex& index) : files_(fi
   if (files.has_unrecorded_clock_jumps()) index.clear();
   files.record_clock_jumps();
   index.remove_unchecked_files();
-  const std::vector<FileNumber> present = files.list_files(FileKind::kChunks);
-  const auto is_absent = [&](const ChunkFile& file) { return !std::ranges::binary_search(present, file.number); };
-  std::vector<ChunkFile> indexed = index.list_files();
-  if (std::ranges::count_if(indexed, is_absent) > kMaxAbsentFiles) {
+  compare_files();
+  if (!may_drop_absent_files()) return;
+  if (absent_files_.size() > std::max(kMaxAbsentFiles, files.list_files(FileKind::kChunks).size())) {
     index.clear();
-    indexed.clear();
+    compare_files();
+  } else if (absent_files_.size() <= kMaxAbsentFiles) {
+    for (const FileNumber number : std::exchange(absent_files_, {})) index.remove_file(number);
   }
-  std::vector<FileNumber> current;
-  for (const ChunkFile& file : indexed) {
-    if (is_absent(file)) {
-      index.remove_file(file.number);
-    } else {
-      files.set_size(file.number, file.size_bytes);
-      current.push_back(file.number);
-    }
-  }
-  std::ranges::set_difference(present, current, std::back_inserter(unindexed_files_));
 }
 
-void IndexRebuilder::run_step() {
-  const FileNumber number = unindexed_files_.front();
-  if (!scanner_) {
-    scanner_ = files_.make_scanner(number);
-    extents_.clear();
-    record_bytes_ = 0;
-    newest_stored_at_ = StorageTime::min();
+void IndexRebuilder::compare_files() {
+  std::vector<FileNumber> indexed;
+  std::vector<FileNumber> absent;
+  for (const ChunkFile& file : index_.list_files()) {
+    (files_.has_file(file.number) ? indexed : absent).push_back(file.number);
+    if (files_.has_file(file.number)) files_.set_size(file.number, file.size_bytes);
   }
-  for (int step = 0; step < kRecordsPerStep && !scanner_->is_finished(); ++step) {
-    std::optional<Record> record = scanner_->scan_next();
-    if (!record || record->entries.empty()) continue;
-    files_.convert_times(number, *record);
-    record_bytes_ += record->entries.back().get_media_end() - record->offset;
-    for (const RecordEntry& entry : record->entries) {
-      add_to_extents(extents_, entry, number, record->offset);
-      newest_stored_at_ = std::max(newest_stored_at_, entry.stored_at);
+  if (absent.size() > absent_files_.size()) absence_time_ = files_.get_time();
+  absent_files_ = std::move(absent);
+  scans_.clear();
+  unindexed_files_.clear();
+  std::ranges::set_difference(files_.list_files(FileKind::kChunks), indexed, std::back_inserter(unindexed_files_));
+  disk_change_count_ = files_.get_disk_change_count();
+}
+
+// A node waits out an outage of all its footage disks.
+bool IndexRebuilder::may_drop_absent_files() const {
+  const DiskSet& disks = files_.get_disks();
+  return !disks.has_offline_disk() ||
+         (disks.count_online_footage_disks() > 0 && files_.get_time() >= absence_time_ + kOfflineGracePeriod);
+}
+
+bool IndexRebuilder::run_step() {
+  if (disk_change_count_ != files_.get_disk_change_count()) compare_files();
+  // Before the scans, whose extents may replace theirs.
+  if (!absent_files_.empty() && may_drop_absent_files()) {
+    index_.remove_file(absent_files_.back());
+    absent_files_.pop_back();
+    has_lost_files_ = true;
+    return true;
+  }
+  const std::size_t max_scan_count = kScansPerDisk * files_.get_disks().get_count();
+  for (; scans_.size() < max_scan_count && !unindexed_files_.empty(); unindexed_files_.pop_front()) {
+    scans_.push_back({FileScanner(files_, unindexed_files_.front())});
+  }
+  if (!scans_.empty() && scans_.front().scanner.is_finished()) {
+    index_file(scans_.front());
+    scans_.pop_front();
+    return true;
+  }
+  bool has_advanced = false;
+  for (Scan& scan : scans_) has_advanced = advance_scan(scan) || has_advanced;
+  return has_advanced;
+}
+
+bool IndexRebuilder::advance_scan(Scan& scan) {
+  const auto records = scan.scanner.is_finished() ? std::nullopt : scan.scanner.scan_records();
+  if (!records) return false;
+  for (const Record& record : *records) {
+    scan.record_bytes += record.entries.back().get_media_end() - record.offset;
+    for (const RecordEntry& entry : record.entries) {
+      add_to_extents(scan.extents, entry, scan.scanner.get_number(), record.offset);
+      scan.newest_stored_at = std::max(scan.newest_stored_at, entry.stored_at);
     }
   }
-  if (!scanner_->is_finished()) return;
-  // A file without a readable record is kept for the retention period, counted from its creation.
-  if (extents_.empty()) newest_stored_at_ = get_creation_time(number);
-  // The rest of the file may be holes.
-  if (record_bytes_ > 0) files_.set_size(number, record_bytes_);
-  index_.add_file({number, files_.get_size(number), newest_stored_at_}, extents_);
-  unindexed_files_.pop_front();
-  scanner_.reset();
+  return true;
+}
+
+void IndexRebuilder::index_file(const Scan& scan) {
+  const FileNumber number = scan.scanner.get_number();
+  // The rest of the file may be holes. A file without a readable record is kept for the retention period, counted from
+  // its creation.
+  const ChunkFile file = scan.extents.empty()
+                             ? ChunkFile{number, scan.scanner.get_file_size(), get_creation_time(number)}
+                             : ChunkFile{number, scan.record_bytes, scan.newest_stored_at};
+  files_.set_size(number, file.size_bytes);
+  index_.add_file(file, scan.extents);
 }
 
 }  // namespace ridgeline::archive

@@ -6,13 +6,18 @@
 #include "archive/client_request.h"
 #include "archive/record.h"
 #include "archive/time_ranges.h"
+#include "core/random.h"
 
 namespace ridgeline::archive {
 namespace {
 
 constexpr std::size_t kMaxPageBytes = std::size_t{16} << 20;
-// How many blocks back start_at_keyframe looks.
+// How many blocks back start_at_keyframe looks: at first, and at most. Each further search goes eight times as far.
+constexpr BlockNumber kFirstKeyframeDistance = 8;
 constexpr std::uint32_t kMaxKeyframeDistance = 1024;
+
+// Round trips that differ by less are those of one site.
+constexpr Duration kRoundTripResolution = 5ms;
 
 // Indexed like the camera's holders.
 using ReplicaSet = std::bitset<kMaxHolderCount>;
@@ -56,7 +61,6 @@ class PageRequest final : public ClientRequest {
         query_(query),
         callback_(std::move(callback)),
         replicas_(links.get_placement().list_holders(query.camera)),
-        preferred_replica_(id),
         exchange_(id << kRoundBits) {
     query_.keyframe_spacing = std::clamp(query.keyframe_spacing, {}, query.keyframes_only ? kMaxWireDuration : 0us);
     query_.page_bytes = std::clamp<std::size_t>(query.page_bytes, 1, kMaxPageBytes);
@@ -144,10 +148,7 @@ class PageRequest final : public ClientRequest {
   void handle_listing(const Listing& listing) {
     const BlockRange unsearched{listing.end, list_query_->get_request().blocks.end};
     if (phase_ == Phase::kFindingKeyframe) {
-      for (const auto& [number, slot] : listing.slots) {
-        if (std::exchange(next_lead_in_block_, number + 1) != number) lead_in_begin_.reset();
-        if (slot.listed.is_keyframe) lead_in_begin_ = number;
-      }
+      for (const auto& [number, slot] : listing.slots) earlier_blocks_[number] = slot.listed.is_keyframe;
       search_lead_in(unsearched);
     } else if (phase_ == Phase::kFindingFirstBlock && !listing.slots.empty()) {
       begin_lead_in_search(listing.slots.begin()->second.listed);
@@ -159,23 +160,30 @@ class PageRequest final : public ClientRequest {
   }
 
   void begin_lead_in_search(const ListedBlock& first) {
-    const std::uint32_t distance =
-        std::min(BlockId::from_number(first.number).sequence, first.is_keyframe ? 0 : kMaxKeyframeDistance);
     lead_in_end_ = first.number + 1;
-    next_lead_in_block_ = std::max(first.number - distance, get_blocks().begin);
-    // The previous page can have ended inside the lead-in.
-    if (next_lead_in_block_ == get_blocks().begin) lead_in_begin_ = next_lead_in_block_;
-    search_lead_in({next_lead_in_block_, first.number});
+    earlier_blocks_ = {{first.number, first.is_keyframe}};
+    searched_begin_ = first.number;
+    search_lead_in({0, 0});
   }
 
+  // Walks back from the first block, through those that are listed.
   void search_lead_in(BlockRange unsearched) {
     if (!unsearched.is_empty()) {
-      start_listing(Phase::kFindingKeyframe,
-                    {.blocks = unsearched, .max_bytes = std::numeric_limits<std::uint32_t>::max()});
-      return;
+      return start_listing(Phase::kFindingKeyframe,
+                           {.blocks = unsearched, .max_bytes = std::numeric_limits<std::uint32_t>::max()});
     }
     const BlockNumber first = lead_in_end_ - 1;
-    query_.first_block = BlockId::from_number(next_lead_in_block_ == first ? lead_in_begin_.value_or(first) : first);
+    BlockNumber begin = first;
+    while (!earlier_blocks_.at(begin) && earlier_blocks_.contains(begin - 1)) --begin;
+    // The previous page can have ended inside the lead-in.
+    const bool is_found = earlier_blocks_.at(begin) || begin == get_blocks().begin;
+    const BlockNumber limit =
+        std::max(first - std::min(BlockId::from_number(first).sequence, kMaxKeyframeDistance), get_blocks().begin);
+    if (!is_found && begin == searched_begin_ && begin > limit) {
+      searched_begin_ = first - std::min(std::max(kFirstKeyframeDistance, 8 * (first - begin)), first - limit);
+      return search_lead_in({searched_begin_, begin});
+    }
+    query_.first_block = BlockId::from_number(is_found ? begin : first);
     start_page_listing();
   }
 
@@ -197,16 +205,23 @@ class PageRequest final : public ClientRequest {
     }
   }
 
-  // Prefers replicas that listed the block. One whose list was not awaited may have it too.
+  // Prefers replicas that listed the block, and then near ones. One whose list was not awaited may have it too. Among
+  // equals, a camera keeps its replica, which reads ahead, and keyframes are spread over the disks of all.
   [[nodiscard]] std::optional<std::size_t> select_source(const PageSlot& slot) const {
-    std::optional<std::size_t> fallback;
+    const std::uint64_t rotation =
+        mix_seed(query_.camera, query_.keyframes_only ? slot.listed.number : 0) % replicas_.size();
+    std::optional<std::size_t> best;
     for (std::size_t step = 0; step < replicas_.size(); ++step) {
-      const std::size_t replica = (preferred_replica_ + step) % replicas_.size();
-      if (slot.tried[replica] || !links_.get_link(replicas_[replica]).is_established()) continue;
-      if (slot.holders[replica]) return replica;
-      fallback = replica;
+      const std::size_t replica = (rotation + step) % replicas_.size();
+      const ArchiveLinks::Link& link = links_.get_link(replicas_[replica]);
+      if (slot.tried[replica] || !link.is_established()) continue;
+      const bool is_better = !best || (slot.holders[replica] != slot.holders[*best]
+                                           ? slot.holders[replica]
+                                           : link.round_trip.get_base_delay() + kRoundTripResolution <
+                                                 links_.get_link(replicas_[*best]).round_trip.get_base_delay());
+      if (is_better) best = replica;
     }
-    return fallback;
+    return best;
   }
 
   // Returns false if no block remains that a node could send.
@@ -243,7 +258,6 @@ class PageRequest final : public ClientRequest {
   ReadQuery query_;
   ArchiveClient::PageCallback callback_;
   ArchiveIds replicas_;
-  std::size_t preferred_replica_;
   std::uint64_t exchange_;
   Phase phase_ = Phase::kListing;
   std::optional<ListQuery> list_query_;
@@ -257,9 +271,9 @@ class PageRequest final : public ClientRequest {
   bool has_lost_source_ = false;
   // The successor of the first block that overlaps the time range.
   BlockNumber lead_in_end_ = 0;
-  // The start of the lead-in, if the blocks from there up to next_lead_in_block_ all exist.
-  std::optional<BlockNumber> lead_in_begin_;
-  BlockNumber next_lead_in_block_ = 0;
+  // Whether each listed block up to that one is a keyframe, and the start of the range that has been listed.
+  std::map<BlockNumber, bool> earlier_blocks_;
+  BlockNumber searched_begin_ = 0;
 };
 
 }  // namespace

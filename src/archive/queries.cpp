@@ -5,8 +5,10 @@
 namespace ridgeline::archive {
 namespace {
 
-constexpr int kMaxExaminedBlocks = 2048;
-constexpr std::uint64_t kMaxDirectoryReads = 8;
+constexpr int kMaxExaminedBlocks = 16384;
+// The directories that are read side by side for a listing that needs one per picture, and for any other.
+constexpr std::size_t kSparsePrefetchCount = 64;
+constexpr std::size_t kDensePrefetchCount = 2;
 constexpr std::size_t kMaxTimelineRows = 32768;
 constexpr int kInventoryRows = 8192;
 constexpr int kHoldCostRows = 32;
@@ -29,26 +31,47 @@ ListReply list_blocks(Storage& storage, const ListRequest& request) {
   BlockRange blocks{std::max(bounds.begin, request.blocks.begin), std::min(bounds.end, request.blocks.end)};
   TimeRange skipped = get_skipped_times(request.previous_keyframe_utc, request.keyframe_spacing);
   const auto get_times = [&](BlockNumber number) { return number < request.lead_in_end ? TimeRange{} : request.times; };
-  const std::uint64_t directory_read_limit = store.get_directory_read_count() + kMaxDirectoryReads;
   std::size_t listed_bytes = 0;
-  int examined_count = 0;
-  while (const auto block = store.find_first_block(request.camera, blocks, get_times(blocks.begin), skipped)) {
-    const RecordEntry& entry = block->entry;
-    const BlockHeader& header = entry.header;
-    const TimeRange times = get_times(entry.get_number());
-    if (entry.get_times().overlaps(times) && !skipped.contains(header.capture_utc) &&
-        (!request.keyframes_only || (header.is_keyframe && header.capture_utc >= times.begin))) {
-      reply.blocks.push_back({entry.get_number(), header.capture_utc, entry.media_size, header.is_keyframe});
-      listed_bytes += entry.media_size;
-      skipped = get_skipped_times(header.capture_utc, request.keyframe_spacing);
+  const auto list_page = [&] {
+    int examined_count = 0;
+    while (const auto block = store.find_first_block(request.camera, blocks, get_times(blocks.begin), skipped)) {
+      const RecordEntry& entry = block->entry;
+      const BlockHeader& header = entry.header;
+      const TimeRange times = get_times(entry.get_number());
+      if (entry.get_times().overlaps(times) && !skipped.contains(header.capture_utc) &&
+          (!request.keyframes_only || (header.is_keyframe && header.capture_utc >= times.begin))) {
+        reply.blocks.push_back({entry.get_number(), header.capture_utc, entry.media_size, header.is_keyframe});
+        listed_bytes += entry.media_size;
+        skipped = get_skipped_times(header.capture_utc, request.keyframe_spacing);
+      }
+      blocks.begin = entry.get_number() + 1;
+      if (listed_bytes >= request.max_bytes || ++examined_count >= kMaxExaminedBlocks) {
+        reply.end = blocks.begin;
+        return;
+      }
     }
-    blocks.begin = entry.get_number() + 1;
-    if (listed_bytes >= request.max_bytes || ++examined_count >= kMaxExaminedBlocks ||
-        store.get_directory_read_count() >= directory_read_limit) {
-      reply.end = blocks.begin;
-      break;
-    }
+    blocks.begin = blocks.end;
+  };
+  const auto prefetch_directories = [&] {
+    if (request.max_bytes == 1) return;
+    // Keyframes are further apart than the spacing, by an amount that shows only once some are listed.
+    const auto gap_count = std::ssize(reply.blocks) - 1;
+    const bool is_stride_known = gap_count > 0 && request.keyframe_spacing > 0s;
+    const Duration stride = is_stride_known
+                                ? (reply.blocks.back().capture_utc - reply.blocks.front().capture_utc) / gap_count
+                                : request.keyframe_spacing;
+    if (is_stride_known && stride > 0s) skipped.end = skipped.begin + stride;
+    store.prefetch_directories(request.camera, blocks, get_times(blocks.begin), skipped, stride,
+                               is_stride_known ? kSparsePrefetchCount : kDensePrefetchCount);
+  };
+  try {
+    list_page();
+  } catch (const ReadPending&) {
+    prefetch_directories();
+    throw;
   }
+  // For the next page.
+  prefetch_directories();
   return reply;
 }
 
@@ -91,7 +114,7 @@ EstimateNotice list_estimates(Storage& storage, const TimelineRequest& request, 
 InventoryReply list_inventory(Storage& storage, MonotonicTime now, const InventoryRequest& request, ArchiveId requester,
                               const Placement& placement) {
   InventoryReply reply{.next = request.start};
-  if (!storage.is_index_complete()) return reply;
+  if (!storage.can_scan_index()) return reply;
   BlockStore& store = storage.get_store();
   // Of the current camera. Found once, since there may be thousands of both holds and runs.
   std::optional<std::vector<BlockRange>> held_ranges;

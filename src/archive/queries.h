@@ -6,7 +6,7 @@
 
 namespace ridgeline::archive {
 
-// These two leave `coverage` to the caller.
+// These two leave `coverage` to the caller. The first throws ReadPending.
 ListReply list_blocks(Storage& storage, const ListRequest& request);
 TimelineReply list_footage(Storage& storage, const TimelineRequest& request);
 // For the times that `reply` covers.

@@ -90,9 +90,14 @@ void Reconciler::restart_passes() {
 
 MonotonicTime Reconciler::poll(MonotonicTime now, MonotonicTime drained_time) {
   if (storage_.take_regained_space()) restart_passes();
+  // As after a boot, a lost block may still be on its way to the peer whose ack will save it.
+  if (storage_.take_lost_files()) {
+    restart_passes();
+    first_pass_time_ = now + kAckLease + kAckLeaseMargin;
+  }
   request_lost_ranges(now);
   for (ArchiveId peer = 0; peer < peers_.size(); ++peer) get_session(peer);
-  if (!storage_.is_index_complete()) return kNever;
+  if (!storage_.can_scan_index()) return kNever;
   MonotonicTime deadline = kNever;
   for (ArchiveId peer = 0; peer < peers_.size(); ++peer) {
     if (!links_.get_link(peer).is_connected) continue;
@@ -159,6 +164,9 @@ bool Reconciler::is_backlog_full(const Session& session) const {
 
 bool Reconciler::is_reconciled_with(ArchiveId peer) const {
   if (peer != self_) return peers_[peer].is_reconciled;
+  // No peer replaces the footage of a sole node's disk, which may return.
+  if (links_.get_placement().get_nodes().size() == 1 && storage_.get_files().get_disks().has_offline_disk())
+    return false;
   return !has_placement_conflict_ && storage_.is_index_complete() && !storage_.get_store().has_lost_ranges();
 }
 

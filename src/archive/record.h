@@ -53,11 +53,13 @@ std::optional<Record> read_directory(const ReadFunction& read, std::uint64_t off
 // Finds the records of a file, resynchronizing after damaged bytes.
 class RecordScanner {
  public:
-  RecordScanner(ReadFunction read, std::uint64_t file_size) : read_(std::move(read)), file_size_(file_size) {}
+  RecordScanner(ReadFunction read, std::uint64_t file_size, std::uint64_t offset = 0)
+      : read_(std::move(read)), file_size_(file_size), offset_(offset) {}
 
   // Reads a bounded amount, so it may return nothing before the end. Omits entries whose media is cut off.
   std::optional<Record> scan_next();
   [[nodiscard]] bool is_finished() const { return offset_ >= file_size_; }
+  [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
   // The skipped bytes, other than zeros, before the last record that was found.
   [[nodiscard]] std::uint64_t get_damaged_bytes() const { return damaged_bytes_; }
   // Those after it, or the bytes that it lacks.
@@ -66,7 +68,7 @@ class RecordScanner {
  private:
   ReadFunction read_;
   std::uint64_t file_size_;
-  std::uint64_t offset_ = 0;
+  std::uint64_t offset_;
   std::uint64_t damaged_bytes_ = 0;
   std::uint64_t damaged_tail_bytes_ = 0;
 };

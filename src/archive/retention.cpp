@@ -22,6 +22,9 @@ std::uint64_t subtract_saturating(std::uint64_t value, std::uint64_t amount) { r
 StorageTime Retention::poll(StorageTime now, const std::optional<ChunkFile>& unfinished_file) {
   if (!has_checked_max_age_ && index_.withdraw_expiry_by_age(limits_.max_age)) has_regained_space_ = true;
   has_checked_max_age_ = true;
+  // Without a disk, the others must not count as having been freed.
+  if (std::exchange(disk_change_count_, files_.get_disk_change_count()) != files_.get_disk_change_count())
+    peak_bytes_ = 0;
   // The unfinished file counts as used even if the disk has no room for it.
   peak_bytes_ = std::max(peak_bytes_, files_.get_used_bytes() - (unfinished_file ? unfinished_file->size_bytes : 0));
   hold_keeper_.apply_releases(is_freeing_disk_space() || has_recent_disk_full_error(now));
@@ -32,6 +35,8 @@ StorageTime Retention::poll(StorageTime now, const std::optional<ChunkFile>& unf
 StorageTime Retention::delete_due_file(StorageTime now, const std::optional<ChunkFile>& unfinished_file) {
   const std::optional<ChunkFile> pending_file = std::exchange(pending_file_, std::nullopt);
   const std::optional<ChunkFile> oldest = index_.find_oldest_file();
+  // A file of an offline disk waits for the disk's return, or for IndexRebuilder to drop it.
+  if (oldest && !files_.has_file(oldest->number)) return now + kSpaceCheckInterval;
   if (!oldest) {
     oldest_file_.reset();
     disk_full_target_bytes_.reset();
@@ -46,7 +51,7 @@ StorageTime Retention::delete_due_file(StorageTime now, const std::optional<Chun
   if (needs_space && (is_freeing_disk_space() || confirm_quota_excess(now, needs_headroom))) {
     const ChunkFile file =
         pending_file ? *pending_file : find_earliest_file(index_, *oldest, limit_to_quota(measure_disk_capacity()));
-    return delete_file(now, file, /*is_early=*/true);
+    return files_.has_file(file.number) ? delete_file(now, file, /*is_early=*/true) : now + kSpaceCheckInterval;
   }
   oldest_file_ = oldest;
   return needs_space ? std::min(expiry_time, next_quota_check_time_) : expiry_time;
@@ -89,7 +94,7 @@ StorageTime Retention::check_free_space(StorageTime now) {
   }
   SqliteDatabase& database = index_.get_database();
   if (database.has_deferred_writes() && !files_.is_disk_offline())
-    database.flush_deferred_writes(files_.get_free_bytes());
+    database.flush_deferred_writes(files_.get_log_free_bytes());
   return next_space_check_time_;
 }
 

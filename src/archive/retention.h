@@ -67,6 +67,7 @@ class Retention {
   bool is_quota_excess_confirmed_ = false;
   StorageTime next_quota_check_time_ = StorageTime::min();
   std::uint64_t peak_bytes_ = 0;
+  std::uint64_t disk_change_count_ = 0;
   std::optional<std::uint64_t> disk_full_target_bytes_;
   // The capacity at which the errors last persisted.
   std::optional<std::uint64_t> full_disk_capacity_;

@@ -6,6 +6,7 @@ namespace ridgeline::archive {
 namespace {
 
 constexpr Duration kScrubDeferral = 100ms;
+constexpr Duration kMaxClockLead = 1min;
 
 std::uint64_t get_segment_bytes(const ArchiveConfig& config) {
   return config.quota_bytes == 0 ? config.segment_bytes : std::min(config.segment_bytes, config.quota_bytes / 8);
@@ -16,20 +17,21 @@ Duration get_max_age_spread(const ArchiveConfig& config) { return config.retenti
 
 }  // namespace
 
-Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded,
-                 const NodeContext& context)
+Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded)
     : files_(files),
-      holds_(files.get_file_system()),
+      holds_(files.get_disks().get_file_system(kDataDirectory)),
       index_(config.index_path, is_index_discarded),
       rebuilder_(files, index_),
       log_(files, {get_segment_bytes(config), std::min<Duration>(1h, get_max_age_spread(config) / 2)}),
       clock_origin_(now - log_.get_recovered_time().time_since_epoch()),
       store_(files, log_, index_),
-      compactor_(files, log_, index_, store_, get_max_age_spread(config), context.run_in_background),
+      compactor_(files, log_, index_, store_, get_max_age_spread(config)),
       hold_keeper_(files, log_, index_, store_, holds_),
       retention_(files, log_, index_, holds_, hold_keeper_, {config.retention, config.quota_bytes}),
       oldest_footage_(files),
-      scrubber_(files, index_, store_, config.scrub_period, get_time(now)) {
+      preloader_(files.get_disks(), config.index_path) {
+  for (DiskIndex disk = 0; disk < files.get_disks().get_count(); ++disk)
+    scrubbers_.emplace_back(files, index_, store_, disk, config.scrub_period, get_time(now));
   if (!holds_.is_damaged()) return;
   spdlog::error(
       "the file \"{}\" is damaged or unreadable, so no footage is deleted until a peer restores it; without a peer, "
@@ -37,26 +39,34 @@ Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& confi
       kHoldFileName);
 }
 
-std::vector<BlockKey> Storage::commit_blocks(MonotonicTime now) {
-  const std::size_t size_bytes = log_.get_uncommitted_bytes();
-  std::vector<BlockKey> keys = log_.commit_blocks(get_time(now));
-  compactor_.handle_commit(size_bytes);
-  return keys;
+void Storage::start_commit(MonotonicTime now) {
+  compactor_.handle_commit(log_.get_uncommitted_bytes());
+  log_.start_commit(get_time(now));
+}
+
+void Storage::handle_disk_full(MonotonicTime now, bool is_commit) {
+  log_.measure_free_space();
+  if (is_commit && files_.get_disks().has_footage_disks() &&
+      files_.list_files(FileKind::kChunks, kDataDirectory).empty())
+    return;
+  retention_.handle_disk_full(get_time(now));
 }
 
 MonotonicTime Storage::run_maintenance(MonotonicTime now, bool defers_scrub) {
   const StorageTime time = get_time(now);
+  // A disk has come online with a later storage clock than this boot found. New files must not seem that much older.
+  if (files_.get_last_creation_time() > time + kMaxClockLead)
+    throw StaleIndexError("a disk has files from after the storage clock");
+  preloader_.poll();
   const StorageTime retention_deadline = retention_.poll(time, compactor_.get_unfinished_file());
   StorageTime deadline = std::min(retention_deadline, log_.seal_old_segment(time));
-  if (rebuilder_.has_work()) {
-    rebuilder_.run_step();
-    deadline = time;
-  }
+  if (rebuilder_.has_work() && rebuilder_.run_step()) deadline = time;
   // Compaction waits until retention has made room for its output.
   if (retention_deadline > time) deadline = std::min(deadline, compactor_.poll(time));
   if (oldest_footage_.run_step(retention_.get_oldest_file())) deadline = time;
-  return clock_origin_ +
-         std::min(deadline, defers_scrub ? time + kScrubDeferral : scrubber_.poll(time)).time_since_epoch();
+  for (Scrubber& scrubber : scrubbers_)
+    deadline = std::min(deadline, defers_scrub ? time + kScrubDeferral : scrubber.poll(time));
+  return clock_origin_ + std::min(deadline, time + 1h).time_since_epoch();
 }
 
 Duration Storage::get_oldest_footage_age(MonotonicTime now) const {
@@ -67,7 +77,9 @@ Duration Storage::get_oldest_footage_age(MonotonicTime now) const {
 void Storage::visit_metrics(const MetricVisitor& visitor) const {
   visitor("archive_blocks_damaged_total", static_cast<double>(store_.get_damaged_block_count()));
   visitor("archive_bytes_compacted_total", static_cast<double>(compactor_.get_written_bytes()));
-  visitor("archive_bytes_scrubbed_total", static_cast<double>(scrubber_.get_verified_bytes()));
+  std::uint64_t scrubbed_bytes = 0;
+  for (const Scrubber& scrubber : scrubbers_) scrubbed_bytes += scrubber.get_verified_bytes();
+  visitor("archive_bytes_scrubbed_total", static_cast<double>(scrubbed_bytes));
   visitor("archive_bytes_expired_total", static_cast<double>(retention_.get_deleted_bytes()));
   visitor("archive_held_bytes", static_cast<double>(hold_keeper_.get_held_bytes()));
   visitor("archive_sealed_segments", static_cast<double>(log_.get_sealed_segments().size()));

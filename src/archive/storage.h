@@ -3,6 +3,7 @@
 #include "archive/archive_node.h"
 #include "archive/compactor.h"
 #include "archive/hold_store.h"
+#include "archive/index_preloader.h"
 #include "archive/index_rebuilder.h"
 #include "archive/oldest_footage.h"
 #include "archive/retention.h"
@@ -13,17 +14,15 @@ namespace ridgeline::archive {
 // Everything that one node keeps on its disk, and the background work on it. Throws like SqliteDatabase.
 class Storage {
  public:
-  Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded,
-          const NodeContext& context);
+  Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded);
 
-  // Commits the log, and raises the budget of compaction accordingly.
-  std::vector<BlockKey> commit_blocks(MonotonicTime now);
-  // Does one bounded step each of retention, index rebuild, compaction and scrub. Returns when to call again.
+  // Starts a commit of the log, and raises the budget of compaction accordingly.
+  void start_commit(MonotonicTime now);
+  // Does one bounded step each of retention, index rebuild, compaction and scrub. Returns when to call again if no task
+  // completes.
   MonotonicTime run_maintenance(MonotonicTime now, bool defers_scrub = false);
-  void handle_disk_full(MonotonicTime now) {
-    log_.measure_free_space();
-    retention_.handle_disk_full(get_time(now));
-  }
+  // `is_commit` tells that the error is the log's, which a deletion on another disk would not cure.
+  void handle_disk_full(MonotonicTime now, bool is_commit);
 
   [[nodiscard]] StorageTime get_time(MonotonicTime now) const { return StorageTime{now - clock_origin_}; }
   DataFiles& get_files() { return files_; }
@@ -33,6 +32,10 @@ class Storage {
   HoldStore& get_holds() { return holds_; }
   BlockStore& get_store() { return store_; }
   [[nodiscard]] bool is_index_complete() const { return !rebuilder_.has_work(); }
+  // Whether the index is complete, and so far in memory that a pass over it does not delay commits.
+  [[nodiscard]] bool can_scan_index() const { return is_index_complete() && preloader_.is_finished(); }
+  // Whether footage has been lost with a disk since the last call.
+  bool take_lost_files() { return rebuilder_.take_lost_files(); }
   // False while compaction is far behind.
   [[nodiscard]] bool has_room() const { return !log_.is_backlog_full(); }
   bool take_regained_space() { return retention_.take_regained_space(); }
@@ -53,7 +56,9 @@ class Storage {
   HoldKeeper hold_keeper_;
   Retention retention_;
   OldestFootage oldest_footage_;
-  Scrubber scrubber_;
+  IndexPreloader preloader_;
+  // By disk.
+  std::vector<Scrubber> scrubbers_;
 };
 
 }  // namespace ridgeline::archive

@@ -309,6 +309,13 @@ void read_archive_settings(const TomlTable& table, ArchiveConfig& archive) {
     read_mebibytes(table, "quota_mib", archive::kMinQuotaBytes / kBytesPerMebibyte, 1e12, archive.quota_bytes);
   }
   read_mebibytes(table, "segment_mib", archive::kMinSegmentBytes / kBytesPerMebibyte, 1e6, archive.segment_bytes);
+  archive.disks = table.find_strings("disks").value_or(archive.disks);
+  std::set<fs::path> directories{"."};
+  for (const std::string& disk : archive.disks) {
+    if (disk.empty() || !directories.insert((fs::path(disk) / "").lexically_normal()).second)
+      table.throw_error("disks",
+                        fmt::format("must list distinct directories other than data_directory, got \"{}\"", disk));
+  }
 }
 
 std::uint32_t NodeConfig::count_wired_nodes(Role role) const {

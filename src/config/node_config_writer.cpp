@@ -135,9 +135,13 @@ void add_gateway(const NodeConfig& config, ConfigFiles& files) {
 }
 
 void add_archive(const ArchiveConfig& archive, ConfigFiles& files) {
-  files.root.insert("archive", toml::table{{"retention_days", to_seconds(archive.retention) / to_seconds(24h)},
-                                           {"quota_mib", to_mebibytes(archive.quota_bytes)},
-                                           {"segment_mib", to_mebibytes(archive.segment_bytes)}});
+  toml::table table{{"retention_days", to_seconds(archive.retention) / to_seconds(24h)},
+                    {"quota_mib", to_mebibytes(archive.quota_bytes)},
+                    {"segment_mib", to_mebibytes(archive.segment_bytes)}};
+  toml::array disks;
+  for (const std::string& disk : archive.disks) disks.push_back(disk);
+  if (!disks.empty()) table.insert("disks", std::move(disks));
+  files.root.insert("archive", std::move(table));
 }
 
 std::string format_value(toml::node_view<const toml::node> value) {

@@ -5,7 +5,7 @@
 namespace ridgeline {
 namespace {
 
-ReadQuery make_read_query(const ArchiveQuery& query) {
+ReadQuery make_read_query(const ArchiveQuery& query, std::size_t page_bytes) {
   return {.camera = query.camera,
           .first_block = query.first_block,
           .start_utc = query.begin,
@@ -13,13 +13,13 @@ ReadQuery make_read_query(const ArchiveQuery& query) {
           .start_at_keyframe = query.start_at_keyframe,
           .keyframes_only = query.keyframe_spacing.has_value(),
           .keyframe_spacing = query.keyframe_spacing.value_or(Duration::zero()),
-          .page_bytes = ArchiveProxy::kPageBytes};
+          .page_bytes = page_bytes};
 }
 
 }  // namespace
 
 ArchiveProxy::~ArchiveProxy() {
-  for (const auto& [request, archive_request] : open_requests_) archive_.cancel_request(archive_request);
+  for (const auto& [request, archive_request] : open_requests_) archive_.cancel_request(archive_request.id);
 }
 
 void ArchiveProxy::add_request(const ArchiveRequest& request) {
@@ -39,22 +39,31 @@ void ArchiveProxy::add_request(const ArchiveRequest& request) {
   }
 }
 
+std::size_t ArchiveProxy::count_requested_bytes() const {
+  std::size_t total_bytes = 0;
+  for (const auto& [request, archive_request] : open_requests_) total_bytes += archive_request.page_bytes;
+  return total_bytes;
+}
+
 void ArchiveProxy::start_next_request(MonotonicTime now) {
   const ArchiveRequest request = waiting_requests_.front();
   waiting_requests_.pop_front();
   const ArchiveQuery& query = request.query;
   if (request.is_timeline) {
-    open_requests_[request.request] = archive_.query_timeline(
+    open_requests_[request.request].id = archive_.query_timeline(
         now, query.camera, query.begin, query.end,
         [this, id = request.request](MonotonicTime, const auto& timeline) { send_timeline(id, timeline); });
   } else {
-    read_page(now, request, make_read_query(query), {.is_complete = true});
+    // About 100 ms of the connection.
+    const std::size_t page_bytes = std::clamp<std::size_t>(viewer_.get_window_bytes() / 4, kPageBytes, kMaxPageBytes);
+    open_requests_[request.request].page_bytes = page_bytes;
+    read_page(now, request, make_read_query(query, page_bytes), {.is_complete = true});
   }
 }
 
 void ArchiveProxy::read_page(MonotonicTime now, const ArchiveRequest& request, const ReadQuery& query,
                              ReadPage earlier) {
-  open_requests_[request.request] =
+  open_requests_[request.request].id =
       archive_.read_page(now, query, [this, request, earlier = std::move(earlier)](MonotonicTime time, ReadPage page) {
         page.blocks.insert(page.blocks.begin(), earlier.blocks.begin(), earlier.blocks.end());
         page.is_complete = page.is_complete && earlier.is_complete;

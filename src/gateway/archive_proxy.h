@@ -11,8 +11,9 @@ namespace ridgeline {
 // Answers one viewer's archive requests. Destroying it cancels those that are open.
 class ArchiveProxy {
  public:
-  // A page delays the live blocks on its connection, so it is small.
+  // A page delays the live blocks on its connection, so it is small unless the viewer has lately read fast.
   static constexpr std::size_t kPageBytes = std::size_t{1} << 20;
+  static constexpr std::size_t kMaxPageBytes = std::size_t{8} << 20;
 
   ArchiveProxy(ArchiveClient& archive, Subscriber& viewer) : archive_(archive), viewer_(viewer) {}
   ArchiveProxy(const ArchiveProxy&) = delete;
@@ -24,9 +25,15 @@ class ArchiveProxy {
   // Requires has_waiting_request().
   void start_next_request(MonotonicTime now);
   [[nodiscard]] bool has_waiting_request() const { return !waiting_requests_.empty(); }
-  [[nodiscard]] std::size_t count_open_requests() const { return open_requests_.size(); }
+  // The sum of the open requests' page sizes.
+  [[nodiscard]] std::size_t count_requested_bytes() const;
 
  private:
+  struct OpenRequest {
+    ArchiveClient::RequestId id = 0;
+    std::size_t page_bytes = kPageBytes;
+  };
+
   // Appends the result of `query` to `earlier`.
   void read_page(MonotonicTime now, const ArchiveRequest& request, const ReadQuery& query, ReadPage earlier);
   void finish_page(MonotonicTime now, const ArchiveRequest& request, ReadPage page);
@@ -36,7 +43,7 @@ class ArchiveProxy {
   ArchiveClient& archive_;
   Subscriber& viewer_;
   std::deque<ArchiveRequest> waiting_requests_;
-  std::map<RequestId, ArchiveClient::RequestId> open_requests_;
+  std::map<RequestId, OpenRequest> open_requests_;
 };
 
 }  // namespace ridgeline

@@ -25,10 +25,10 @@ void ReplyBudget::update_viewer(MonotonicTime now, const Subscriber& viewer, std
   if (excess_bytes <= kMaxDrainedBytes) usage.drain_time = now;
   while (true) {
     total_bytes_ -= usage.size_bytes;
-    usage.size_bytes = excess_bytes + proxy.count_open_requests() * ArchiveProxy::kPageBytes;
+    usage.size_bytes = excess_bytes + proxy.count_requested_bytes();
     total_bytes_ += usage.size_bytes;
     if (!proxy.has_waiting_request()) return;
-    const bool is_idle = proxy.count_open_requests() == 0 && excess_bytes == 0;
+    const bool is_idle = proxy.count_requested_bytes() == 0 && excess_bytes == 0;
     if (total_bytes_ >= (is_idle ? kMaxTotalBytes : kMaxPipelinedBytes)) return;
     if (excess_bytes >= kMaxPipelinedBacklogBytes) return;
     proxy.start_next_request(now);

@@ -15,6 +15,7 @@ std::optional<std::string_view> find_destructive_change(const PlanSettings& prev
   // A quota of 0 is no limit, and wraps to the largest value.
   if (next.archive.quota_bytes - 1 < previous.archive.quota_bytes - 1) return "archive.quota_mib";
   if (next.archive.retention < previous.archive.retention) return "archive.retention_days";
+  if (next.archive.disks.empty() && !previous.archive.disks.empty()) return "archive.disks";
   if (next.spool_quota_bytes < previous.spool_quota_bytes) return "video.spool_quota_mib";
   if (next.data_directory / "" != previous.data_directory / "") return "data_directory";
   return std::nullopt;

@@ -125,9 +125,13 @@ class PosixFile final : public File {
   }
 
   void prefetch_range(std::uint64_t offset, std::uint64_t size_bytes) override {
-    if (size_bytes == 0) return;
+    // Linux limits each call to the device's readahead size, which is at least this by default.
+    constexpr std::uint64_t kStepBytes = std::uint64_t{128} << 10;
     ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
-    ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes), POSIX_FADV_WILLNEED);
+    for (const std::uint64_t end = offset + size_bytes; offset < end; offset += kStepBytes) {
+      ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset),
+                      static_cast<off_t>(std::min(kStepBytes, end - offset)), POSIX_FADV_WILLNEED);
+    }
   }
 
   [[nodiscard]] std::uint64_t get_size() const override { return static_cast<std::uint64_t>(read_status().st_size); }

@@ -262,11 +262,28 @@ struct CameraClockReport {
   std::vector<CameraClockSample> samples;
 };
 
+struct DiskStatus {
+  // As in the node's `archive.disks`.
+  std::string name;
+  bool is_online = false;
+  bool is_writable = false;
+  // It gets no new footage for now.
+  bool is_slow = false;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t free_bytes = 0;
+};
+
+// Follows each Pong to a gateway, if the node has footage disks.
+struct DiskReport {
+  std::vector<DiskStatus> disks;
+};
+
 // A message's type byte is its index here.
 using ArchiveMessage =
     std::variant<Ping, Pong, EpochReport, StoreRequest, StoreReply, ListRequest, ListReply, FetchRequest, FetchedBlock,
                  FetchEnd, TimelineRequest, TimelineReply, InventoryRequest, InventoryReply, Announcement, HoldRecord,
-                 HoldListRequest, HoldsEnd, PlacementNotice, ExpiryNotice, EstimateNotice, CameraClockReport>;
+                 HoldListRequest, HoldsEnd, PlacementNotice, ExpiryNotice, EstimateNotice, CameraClockReport,
+                 DiskReport>;
 
 Message encode_message(const ArchiveMessage& message);
 // Empty if `message` is malformed or of another version.

@@ -19,6 +19,10 @@ class FailingFileSystem final : public FileSystem {
     check_inode(name);
     return std::make_unique<FailingFile>(inner_.open_file(name), *this, name);
   }
+  std::unique_ptr<File> open_existing_file(const std::string& name) override {
+    check_inode(name);
+    return std::make_unique<FailingFile>(inner_.open_existing_file(name), *this, name);
+  }
   std::vector<std::string> list_files() override { return inner_.list_files(); }
   void rename_file(const std::string& from, const std::string& to) override { inner_.rename_file(from, to); }
   void remove_file(const std::string& name) override {
@@ -131,8 +135,8 @@ ArchiveCluster::ArchiveCluster(ArchiveConfig config, std::uint64_t seed, Archive
     : client_config_(std::move(client_config)), random_(seed) {
   spdlog::set_level(spdlog::level::off);
   const auto make_host = [&](NodeId id) {
-    auto host = std::make_unique<Host>(Host{id, &fabric_.add_endpoint(id), config, SimulatedFileSystem(random_())});
-    host->file_system = std::make_unique<FailingFileSystem>(host->disk, host->limits);
+    auto host = std::make_unique<Host>(Host{id, &fabric_.add_endpoint(id), config});
+    while (host->disks.size() <= config.disks.size()) host->disks.emplace_back(random_());
     return host;
   };
   for (std::uint32_t node = 0; node < config.archive_count; ++node) {
@@ -146,18 +150,26 @@ ArchiveCluster::ArchiveCluster(ArchiveConfig config, std::uint64_t seed, Archive
   EXPECT_TRUE(run_until_reconciled());
 }
 
+NodeContext ArchiveCluster::make_context(Host& host, bool has_queues) {
+  NodeContext context{.id = host.id,
+                      .boot_id = BootId{random_()},
+                      .boot_time = now_,
+                      .network = host.endpoint,
+                      .file_system = host.disks[kDataDirectory].file_system.get(),
+                      .wall_clock = &host.wall_clock,
+                      .observer = this,
+                      .disk_queue = has_queues ? &host.disks[kDataDirectory] : nullptr};
+  for (const std::string& name : host.config.disks) {
+    TestDisk& disk = host.disks.at(context.footage_disks.size() + 1);
+    context.footage_disks.push_back({name, disk.file_system.get(), has_queues ? &disk : nullptr});
+  }
+  return context;
+}
+
 NodeContext ArchiveCluster::prepare_boot(Host& host) {
   host.endpoint->status.is_running = true;
   host.deadline = now_;
-  return {
-      .id = host.id,
-      .boot_id = BootId{random_()},
-      .boot_time = now_,
-      .network = host.endpoint,
-      .file_system = host.file_system.get(),
-      .wall_clock = &host.wall_clock,
-      .observer = this,
-      .run_in_background = [&host](std::function<void()> task) { host.background_tasks.push_back(std::move(task)); }};
+  return make_context(host, /*has_queues=*/true);
 }
 
 void ArchiveCluster::start_node(std::uint32_t node) {
@@ -167,7 +179,7 @@ void ArchiveCluster::start_node(std::uint32_t node) {
 
 void ArchiveCluster::stop_node(std::uint32_t node) {
   archives_[node]->node.reset();
-  archives_[node]->background_tasks.clear();
+  for (TestDisk& disk : archives_[node]->disks) disk.tasks.clear();
   archives_[node]->endpoint->reset();
   archives_[node]->endpoint->status.is_running = false;
 }
@@ -185,8 +197,7 @@ void ArchiveCluster::restart_node(std::uint32_t node) {
 BackupImporter::Counts ArchiveCluster::restore_backup(std::uint32_t node, FileSystem& backup) {
   Host& host = *archives_[node];
   EXPECT_EQ(host.node, nullptr);
-  BackupImporter importer({.id = host.id, .boot_time = now_, .file_system = host.file_system.get()}, host.config,
-                          std::array{Disk{"backup", &backup}});
+  BackupImporter importer(make_context(host, /*has_queues=*/false), host.config, std::array{Disk{"backup", &backup}});
   for (MonotonicTime deadline = now_; deadline != kNever; deadline = importer.poll(now_)) run_for(deadline - now_);
   return importer.get_counts();
 }
@@ -217,27 +228,53 @@ void ArchiveCluster::set_placement(const PlacementConfig& placement) {
 
 void ArchiveCluster::wipe_node(std::uint32_t node) {
   stop_node(node);
-  get_disk(node).wipe();
+  for (TestDisk& disk : archives_[node]->disks) disk.files.wipe();
   start_node(node);
 }
 
-void ArchiveCluster::run_background_tasks(Host& host) {
-  if (host.background_tasks.empty() || !random_.draw_bernoulli(0.25)) return;
-  for (const auto& task : std::exchange(host.background_tasks, {})) task();
+void ArchiveCluster::cut_power(std::uint32_t node) {
+  stop_node(node);
+  for (TestDisk& disk : archives_[node]->disks) disk.files.lose_power();
+}
+
+ArchiveCluster::TestDisk::TestDisk(std::uint64_t seed)
+    : files(seed), file_system(std::make_unique<FailingFileSystem>(files, limits)) {}
+
+bool ArchiveCluster::TestDisk::run_due_tasks(MonotonicTime now, Random& random) {
+  const std::size_t task_count = tasks.size();
+  std::set<IoClass> busy_classes;
+  for (auto task = tasks.begin(); task != tasks.end();) {
+    const bool is_read = task->io_class == IoClass::kRead;
+    if (!task->due_time && !busy_classes.contains(task->io_class)) {
+      const int max_step_count = task->io_class == IoClass::kBackground ? 4 : 2;
+      task->due_time = now + (is_read ? limits.read_delay : limits.write_delay) +
+                       static_cast<int>(random.draw_index(max_step_count)) * kStep;
+    }
+    if (task->due_time.value_or(kNever) > now) {
+      if (!is_read) busy_classes.insert(task->io_class);
+      ++task;
+      continue;
+    }
+    task->work();
+    task->handle_completion();
+    task = tasks.erase(task);
+  }
+  return tasks.size() != task_count;
 }
 
 void ArchiveCluster::run_host(Host& host) {
   if (!host.endpoint->status.is_running) return;
-  run_background_tasks(host);
-  // A test calls a client directly, so clients are polled at every step.
-  if (host.id.role == Role::kArchive && now_ < host.deadline && !host.endpoint->has_events()) return;
   running_host_ = host.id;
   try {
+    for (TestDisk& disk : host.disks) {
+      if (disk.run_due_tasks(now_, random_)) host.deadline = now_;
+    }
+    // A test calls a client directly, so clients are polled at every step.
+    if (host.id.role == Role::kArchive && now_ < host.deadline && !host.endpoint->has_events()) return;
     host.endpoint->dispatch_events(*host.node, now_);
     host.deadline = host.node->poll(now_);
   } catch (const PowerLossInterrupt&) {
-    stop_node(host.id.index);
-    host.disk.lose_power();
+    cut_power(host.id.index);
   }
 }
 
@@ -331,19 +368,23 @@ ArchiveTimeline ArchiveCluster::query_dated_timeline(CameraId camera, UtcTime st
 }
 
 std::map<BlockKey, DiskCopy> ArchiveCluster::find_intact_copies(std::uint32_t node) {
-  DataFiles files(get_disk(node));
-  files.load_directory();
+  // The last copy of a block is the one that the node reads.
+  std::map<std::pair<bool, FileNumber>, std::pair<DiskIndex, std::string>> files;
+  for (DiskIndex disk = 0; disk < archives_[node]->disks.size(); ++disk) {
+    for (const std::string& name : get_disk(node, disk).list_files()) {
+      const auto parsed = parse_file_name(name);
+      if (parsed && parsed->second != FileKind::kPartial)
+        files[{parsed->second == FileKind::kSegment, parsed->first}] = {disk, name};
+    }
+  }
   std::map<BlockKey, DiskCopy> copies;
-  for (const FileKind kind : {FileKind::kChunks, FileKind::kSegment}) {
-    for (const FileNumber number : files.list_files(kind)) {
-      for (RecordScanner scanner = files.make_scanner(number); !scanner.is_finished();) {
-        const Record record = scanner.scan_next().value_or(Record{});
-        for (const RecordEntry& entry : record.entries) {
-          if (!is_media_intact(files.read_bytes(number, entry.media_offset, entry.media_size).view(), entry.checksum)) {
-            continue;
-          }
-          copies[get_key(entry.header)] = {format_file_name(number, kind), record.offset, entry};
-        }
+  for (const auto& [order, file] : files) {
+    FileReader reader(get_disk(node, file.first), file.second);
+    for (RecordScanner scanner(reader.make_read_function(), reader.get_size()); !scanner.is_finished();) {
+      const Record record = scanner.scan_next().value_or(Record{});
+      for (const RecordEntry& entry : record.entries) {
+        if (is_media_intact(reader.read_bytes(entry.media_offset, entry.media_size).view(), entry.checksum))
+          copies[get_key(entry.header)] = {file.second, record.offset, entry, file.first};
       }
     }
   }

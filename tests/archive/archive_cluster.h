@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
+#include <list>
 #include <map>
 #include <set>
 
@@ -33,6 +35,7 @@ struct DiskCopy {
   std::string file_name;
   std::uint64_t record_offset = 0;
   RecordEntry entry;
+  DiskIndex disk = kDataDirectory;
 };
 
 struct DiskLimits {
@@ -46,6 +49,9 @@ struct DiskLimits {
   // If set, the space of removed files accumulates here, and is not free.
   std::optional<std::uint64_t> unfreed_bytes;
   std::uint64_t mount_generation = 0;
+  // What each task takes at least. Tasks of one class wait for each other, except reads.
+  Duration read_delay{};
+  Duration write_delay{};
 };
 
 struct ReadResult {
@@ -71,12 +77,19 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   void shut_down_node(std::uint32_t node);
   void start_node(std::uint32_t node);
   void restart_node(std::uint32_t node);
-  // Restarts the node on an empty disk.
+  // Kills the node, and tears the unsynced writes of all its disks.
+  void cut_power(std::uint32_t node);
+  // Restarts the node on empty disks.
   void wipe_node(std::uint32_t node);
   void restart_gateway(GatewayId gateway);
   [[nodiscard]] bool is_node_up(std::uint32_t node) const { return archives_[node]->node != nullptr; }
-  SimulatedFileSystem& get_disk(std::uint32_t node) { return archives_[node]->disk; }
-  DiskLimits& get_disk_limits(std::uint32_t node) { return archives_[node]->limits; }
+  // The footage disks, from index 1 on, are those of the constructor's `config.disks`.
+  SimulatedFileSystem& get_disk(std::uint32_t node, DiskIndex disk = kDataDirectory) {
+    return archives_[node]->disks[disk].files;
+  }
+  DiskLimits& get_disk_limits(std::uint32_t node, DiskIndex disk = kDataDirectory) {
+    return archives_[node]->disks[disk].limits;
+  }
   // Runs `ridgeline restore` on a stopped node.
   BackupImporter::Counts restore_backup(std::uint32_t node, FileSystem& backup);
   // Clearing `is_running` pauses the node.
@@ -96,18 +109,20 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
   ArchiveConfig& get_config(std::uint32_t node) { return archives_[node]->config; }
   void step_wall_clock(std::uint32_t node, Duration step) { archives_[node]->wall_clock.offset += step; }
   // Makes the node's next `count` reads fail with EIO.
-  void fail_reads(std::uint32_t node, int count) { archives_[node]->limits.failing_read_count = count; }
+  void fail_reads(std::uint32_t node, int count) { get_disk_limits(node).failing_read_count = count; }
   void set_unreadable_file(std::uint32_t node, std::string_view name) {
-    archives_[node]->limits.unreadable_file_name = name;
+    get_disk_limits(node).unreadable_file_name = name;
   }
-  void damage_inode(std::uint32_t node, std::string_view name) { archives_[node]->limits.damaged_inode_name = name; }
-  void set_disk_offline(std::uint32_t node, bool is_offline) { archives_[node]->limits.is_offline = is_offline; }
+  void damage_inode(std::uint32_t node, std::string_view name) { get_disk_limits(node).damaged_inode_name = name; }
+  void set_disk_offline(std::uint32_t node, bool is_offline) { get_disk_limits(node).is_offline = is_offline; }
   void set_disk_capacity(std::uint32_t node, std::optional<std::uint64_t> size_bytes) {
-    archives_[node]->limits.capacity_bytes = size_bytes;
+    get_disk_limits(node).capacity_bytes = size_bytes;
   }
   // As if another program took all free space.
   void fill_disk(std::uint32_t node) { set_disk_capacity(node, get_disk(node).get_used_bytes()); }
-  std::uint64_t get_free_bytes(std::uint32_t node) { return archives_[node]->file_system->get_free_bytes(); }
+  std::uint64_t get_free_bytes(std::uint32_t node) {
+    return archives_[node]->disks[kDataDirectory].file_system->get_free_bytes();
+  }
   [[nodiscard]] double get_metric(std::uint32_t node, std::string_view name) const;
   [[nodiscard]] double get_client_metric(std::string_view name) const;
 
@@ -138,25 +153,43 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
     }
     Duration offset{};
   };
+  // Each task runs after a random delay, as on another thread.
+  struct TestDisk final : DiskQueue {
+    struct Task {
+      IoClass io_class;
+      std::function<void()> work;
+      std::function<void()> handle_completion;
+      std::optional<MonotonicTime> due_time;
+    };
+
+    explicit TestDisk(std::uint64_t seed);
+    void submit_task(IoClass io_class, std::function<void()> work, std::function<void()> handle_completion) override {
+      tasks.push_back({io_class, std::move(work), std::move(handle_completion)});
+    }
+    // Returns whether any has completed.
+    bool run_due_tasks(MonotonicTime now, Random& random);
+
+    SimulatedFileSystem files;
+    DiskLimits limits;
+    std::unique_ptr<FileSystem> file_system;
+    std::list<Task> tasks;
+  };
+
   struct Host {
     NodeId id;
     WiredEndpoint* endpoint = nullptr;
     ArchiveConfig config;
-    SimulatedFileSystem disk;
-    DiskLimits limits;
-    std::unique_ptr<FileSystem> file_system;
+    std::deque<TestDisk> disks;
     std::unique_ptr<Node> node;
     MonotonicTime deadline;
     OffsetClock wall_clock;
-    // Each runs after a random delay, as on another thread.
-    std::vector<std::function<void()>> background_tasks;
   };
 
   void on_durable(CameraId camera, BlockId block) override;
   void handle_saved(MonotonicTime now, CameraId camera, BlockId block, int copy_count) override;
   void handle_stored_epoch(MonotonicTime now, CameraId camera, std::uint32_t epoch) override;
+  NodeContext make_context(Host& host, bool has_queues);
   NodeContext prepare_boot(Host& host);
-  void run_background_tasks(Host& host);
   void run_host(Host& host);
 
   ArchiveClientConfig client_config_;

@@ -98,7 +98,8 @@ std::vector<ArchiveMessage> make_sample_messages() {
           PlacementNotice{5},
           ExpiryNotice{9},
           EstimateNotice{9, {times}, {times}},
-          CameraClockReport{{{1, 2, MonotonicTime{3s}, MonotonicTime{4s}}}}};
+          CameraClockReport{{{1, 2, MonotonicTime{3s}, MonotonicTime{4s}}}},
+          DiskReport{{{"disk-1", true, false, true, 5, 6}}}};
 }
 
 TEST(ArchiveMessages, RoundTripAndRejectTruncationAndOtherVersions) {

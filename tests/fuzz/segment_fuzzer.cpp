@@ -12,17 +12,16 @@ constexpr CameraId kCameraCount = 2;
 constexpr std::uint32_t kSequenceCount = 10;
 const ArchiveConfig kConfig{.segment_bytes = 600, .scrub_period = 100ms};
 
-// One call starts a chunk file, and the next writes it.
+// Enough calls to lay out, write and publish a chunk file.
 void run_compaction_step(Storage& storage, MonotonicTime now) {
-  storage.run_maintenance(now);
-  storage.run_maintenance(now);
+  for (int call_count = 0; call_count < 4; ++call_count) storage.run_maintenance(now);
 }
 
 // The last segments stay uncompacted.
 SimulatedFileSystem::Snapshot write_files() {
   SimulatedFileSystem disk;
   DataFiles files(disk);
-  Storage storage(kFuzzStartTime, files, kConfig, false, NodeContext{});
+  Storage storage(kFuzzStartTime, files, kConfig, false);
   for (std::uint32_t sequence = 0; sequence < kSequenceCount; ++sequence) {
     const MonotonicTime now = kFuzzStartTime + sequence * 200ms;
     for (CameraId camera = 0; camera < kCameraCount; ++camera) {
@@ -31,7 +30,8 @@ SimulatedFileSystem::Snapshot write_files() {
           {header, static_cast<std::uint32_t>(media.size()), compute_checksum(media.view()), storage.get_time(now)},
           media);
     }
-    storage.commit_blocks(now);
+    storage.start_commit(now);
+    storage.get_log().finish_commit(storage.get_time(now));
     if (sequence < 6) run_compaction_step(storage, now);
   }
   return disk.take_snapshot();
@@ -64,7 +64,7 @@ void run_fuzz_input(ByteView input) {
 
   DataFiles files(disk);
   files.load_directory();
-  Storage storage(kFuzzStartTime, files, kConfig, false, NodeContext{});
+  Storage storage(kFuzzStartTime, files, kConfig, false);
   std::size_t block_count = 0;
   for (int step = 0; step <= 12; ++step) {
     run_compaction_step(storage, kFuzzStartTime + step * 20ms);

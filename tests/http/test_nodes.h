@@ -12,6 +12,7 @@
 #include "media/synthetic_source.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/tcp/tcp_network.h"
+#include "runtime/threaded_disk_queue.h"
 #include "steering/simulated_ptz_device.h"
 #include "steering/steering_controller.h"
 
@@ -78,6 +79,7 @@ class TestArchive final : public NodeThread {
         file_system_(make_posix_file_system(directory)) {
     NodeContext context = make_context({Role::kArchive, index}, network_, observer_);
     context.file_system = file_system_.get();
+    context.disk_queue = &disk_queue_;
     addresses[context.id] = network_.get_listen_address();
     node_ = make_archive_node(context, {});
     loop.start(*node_);
@@ -88,6 +90,7 @@ class TestArchive final : public NodeThread {
  private:
   TcpNetwork network_;
   std::unique_ptr<FileSystem> file_system_;
+  ThreadedDiskQueue disk_queue_{loop, 2};
   Observer observer_;
   std::unique_ptr<Node> node_;
 };

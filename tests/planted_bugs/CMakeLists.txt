@@ -17,13 +17,10 @@ function(ridgeline_plant_bug name source function statements expected_failure)
 endfunction()
 
 # Each commit is synced only by the next one.
-ridgeline_plant_bug(ack_before_sync src/archive/data_files.cpp DataFiles::append_and_sync [[
-  if (files_.at(number).kind == FileKind::kSegment) {
-    open_file(number).sync();
-    file_system_.sync_directory();
-    open_file(number).append(pieces);
-    return set_size(number, open_file(number).get_size());
-  }]] saved_lost)
+ridgeline_plant_bug(ack_before_sync src/archive/segment_log.cpp append_and_sync [[
+  file.sync();
+  file_system.sync_directory();
+  return file.append(pieces);]] saved_lost)
 
 ridgeline_plant_bug(answer_before_catch_up src/archive/reconciler.cpp Reconciler::is_reconciled "return true;" saved_lost)
 

@@ -1,8 +1,11 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <deque>
 
 #include "apps/node/wired_runtime.h"
+#include "runtime/posix_file_system.h"
 #include "runtime/program.h"
+#include "runtime/threaded_disk_queue.h"
 
 int main(int argument_count, char** arguments) {
   using namespace ridgeline;
@@ -11,10 +14,16 @@ int main(int argument_count, char** arguments) {
     WiredRuntime runtime(process);
     NodeContext context = process.make_context();
     context.network = &process.get_platform().wrap_network(runtime.get_network());
-    boost::asio::thread_pool compactor_thread(1);
-    context.run_in_background = [&](std::function<void()> task) {
-      boost::asio::post(compactor_thread, std::move(task));
-    };
+    std::vector<std::unique_ptr<FileSystem>> file_systems;
+    std::deque<ThreadedDiskQueue> queues;
+    context.disk_queue = &queues.emplace_back(runtime.get_loop(), ThreadedDiskQueue::kDataDirectoryReadThreadCount);
+    for (const std::string& disk : process.get_config().archive.disks) {
+      file_systems.push_back(
+          make_posix_file_system(process.get_config().data_directory / disk, DirectoryAccess::kExisting));
+      context.footage_disks.push_back(
+          {disk, file_systems.back().get(),
+           &queues.emplace_back(runtime.get_loop(), ThreadedDiskQueue::kHardDiskReadThreadCount)});
+    }
     ArchiveConfig config = process.get_config().archive;
     config.retired_nodes = process.get_config().wired.retired;
     std::unique_ptr<Node> node;

@@ -75,6 +75,12 @@ Task<ByteView> ArchiveExport::read_bytes() {
   co_return ByteView(output_);
 }
 
+Task<std::int64_t> ArchiveExport::estimate_picture_count() {
+  const ExportRequest& request = manifest_.request;
+  const ArchiveReader::Timeline timeline = co_await reader_.read_timeline(request.begin, request.end);
+  co_return sum_durations(timeline.reply.spans) / request.time_lapse_spacing.value();
+}
+
 Task<std::optional<Block>> ArchiveExport::read_allowed_block() {
   std::optional<Block> block;
   while ((block = co_await reader_.read_block()) && allowed_blocks_) {

@@ -30,6 +30,9 @@ class ArchiveExport {
   // Returns the next bytes of the current part, valid until the next call; empty once the part is whole.
   Task<ByteView> read_bytes();
 
+  // The pictures of the whole time-lapse, from its timeline. Requires ExportRequest::time_lapse_spacing.
+  Task<std::int64_t> estimate_picture_count();
+  [[nodiscard]] std::int64_t get_picture_count() const { return picture_count_; }
   // Describes what has been exported so far.
   [[nodiscard]] const ExportManifest& get_manifest() const { return manifest_; }
 

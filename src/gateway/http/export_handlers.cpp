@@ -12,6 +12,8 @@ namespace {
 
 // A shorter export is read twice, so that the response's header can describe it. This takes about 0.2 s.
 constexpr std::uint64_t kMaxSurveyBytes = std::uint64_t{32} << 20;
+// A time-lapse seeks for each picture, so its survey ends once these few show that it is too long.
+constexpr std::int64_t kSamplePictureCount = 3;
 // Keeps the header within the 8 KiB that proxies accept.
 constexpr std::size_t kMaxHeaderGapCount = 50;
 
@@ -87,10 +89,14 @@ struct LocalExport {
 // Produces the export and discards it. Returns false if it exceeds `max_size_bytes`.
 Task<bool> discard_export(ArchiveExport& source, std::uint64_t max_size_bytes) {
   std::uint64_t size_bytes = 0;
+  bool is_estimated = max_size_bytes > kMaxSurveyBytes;
   while (co_await source.begin_part()) {
     for (ByteView bytes = co_await source.read_bytes(); !bytes.empty(); bytes = co_await source.read_bytes()) {
       size_bytes += bytes.size();
       if (size_bytes > max_size_bytes) co_return false;
+      if (source.get_picture_count() < kSamplePictureCount || std::exchange(is_estimated, true)) continue;
+      const std::int64_t picture_count = co_await source.estimate_picture_count();
+      if (size_bytes / source.get_picture_count() * picture_count > max_size_bytes) co_return false;
     }
   }
   co_return true;

@@ -100,6 +100,14 @@ void add_health_metrics(const HealthSnapshot& health, MetricSet& metrics) {
     metrics.add_sample("archive_used_bytes", "Size of the node's data files.", state.used_bytes, labels);
     metrics.add_sample("archive_oldest_footage_age_seconds", "How far back the node's footage reaches.",
                        to_seconds(state.oldest_footage_age), labels);
+    for (const archive::DiskStatus& disk : state.disks) {
+      const Labels disk_labels{{"node", to_string(archive.node)}, {"disk", disk.name}};
+      metrics.add_sample("archive_disk_writable", "0 while a footage disk is offline or read-only.", disk.is_writable,
+                         disk_labels);
+      metrics.add_sample("archive_disk_slow", "1 while a footage disk is too slow to get new footage.", disk.is_slow,
+                         disk_labels);
+      metrics.add_sample("archive_disk_free_bytes", "Free space of a footage disk.", disk.free_bytes, disk_labels);
+    }
   }
 }
 

@@ -93,7 +93,16 @@ Json describe_archive(const DirectoryIndex& directory, const WiredNodeSnapshot& 
                  {"reconciled", node.archive.is_reconciled},
                  {"retention_shortened", node.archive.is_retention_shortened},
                  {"used_bytes", node.archive.used_bytes},
-                 {"oldest_footage_age_s", to_seconds(node.archive.oldest_footage_age)}});
+                 {"oldest_footage_age_s", to_seconds(node.archive.oldest_footage_age)},
+                 {"disks", Json::array()}});
+  for (const archive::DiskStatus& disk : node.archive.disks) {
+    result["disks"].push_back({{"name", disk.name},
+                               {"online", disk.is_online},
+                               {"writable", disk.is_writable},
+                               {"slow", disk.is_slow},
+                               {"used_bytes", disk.used_bytes},
+                               {"free_bytes", disk.free_bytes}});
+  }
   return result;
 }
 

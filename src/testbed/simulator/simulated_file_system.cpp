@@ -175,6 +175,10 @@ std::unique_ptr<File> SimulatedFileSystem::open_file(const std::string& name) {
   return std::make_unique<OpenFile>(*this, find_inode(name));
 }
 
+std::unique_ptr<File> SimulatedFileSystem::open_existing_file(const std::string& name) {
+  return std::make_unique<OpenFile>(*this, find_inode(name));
+}
+
 std::vector<std::string> SimulatedFileSystem::list_files() {
   std::vector<std::string> names;
   names.reserve(directory_.size());

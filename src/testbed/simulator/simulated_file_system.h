@@ -25,6 +25,7 @@ class SimulatedFileSystem final : public FileSystem {
   explicit SimulatedFileSystem(std::uint64_t seed = 0) : random_(seed) {}
 
   std::unique_ptr<File> open_file(const std::string& name) override;
+  std::unique_ptr<File> open_existing_file(const std::string& name) override;
   std::vector<std::string> list_files() override;
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
