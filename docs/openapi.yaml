@@ -774,3 +774,15 @@ components:
               retention_shortened: {type: boolean, description: Lack of space deletes footage early.}
               used_bytes: {type: integer}
               oldest_footage_age_s: {type: number}
+              disks:
+                description: The node's footage disks, if it has any.
+                type: array
+                items:
+                  type: object
+                  properties:
+                    name: {type: string}
+                    online: {type: boolean}
+                    writable: {type: boolean}
+                    slow: {type: boolean, description: It gets no new footage for now.}
+                    used_bytes: {type: integer}
+                    free_bytes: {type: integer}

@@ -27,6 +27,8 @@ struct FeedOptions {
   std::uint32_t gateway = 0;
   std::vector<std::string> archive_addresses;
   int block_ms = 500;
+  // Stores all cameras, as zeros, which disk_model_shim does not write, and under a new epoch.
+  bool is_for_disk_model = false;
   // Sent at once on SIGUSR1.
   std::size_t burst_mb = 50;
 };
@@ -37,6 +39,10 @@ void run_feed(const FeedOptions& options);
 // Each prints its results. Node i keeps its data in `directory`/i.
 void measure_throughput(const std::filesystem::path& directory, const ThroughputOptions& options);
 void generate_large_index(const std::filesystem::path& directory, int day_count);
+// Writes `directory`/template, a data directory whose footage disk_model_shim synthesizes from the first GOP of
+// `video_file`.
+void generate_virtual_archive(const std::filesystem::path& directory, const std::string& video_file, int day_count,
+                              bool has_disks);
 void measure_large_index(const std::filesystem::path& directory, int day_count, std::uint32_t archive_count);
 
 }  // namespace ridgeline::archive

@@ -18,7 +18,7 @@ class Feed final : private ArchiveClient::Listener {
  public:
   explicit Feed(const FeedOptions& options) : options_(options), network_(loop_, make_network_config()) {
     Bytes noise(kBlockBytes * get_block_duration() / kBlockDuration);
-    std::ranges::generate(noise, Random(1));
+    if (!options.is_for_disk_model) std::ranges::generate(noise, Random(1));
     media_ = SharedBytes(std::move(noise));
     client_ =
         make_archive_client({.id = get_id(), .boot_time = clock_.get_now(), .network = &network_},
@@ -29,12 +29,13 @@ class Feed final : private ArchiveClient::Listener {
 
   [[noreturn]] void run_forever() {
     const MonotonicTime start = clock_.get_now();
-    constexpr std::uint32_t kOwnCameraCount = kCameraCount / kGatewayCount;
+    const std::uint32_t gateway_count = options_.is_for_disk_model ? 1 : kGatewayCount;
+    const std::uint32_t camera_count = kCameraCount / gateway_count;
     std::uint32_t index = 0;
     for (MonotonicTime report_time = start;; io_context_.run_one_for(1ms)) {
-      const auto get_due_time = [&] { return start + get_block_duration() * index / kOwnCameraCount; };
+      const auto get_due_time = [&] { return start + get_block_duration() * index / camera_count; };
       for (; get_due_time() <= clock_.get_now(); ++index) {
-        store_block(index % kOwnCameraCount * kGatewayCount + options_.gateway, index / kOwnCameraCount,
+        store_block(index % camera_count * gateway_count + options_.gateway % gateway_count, index / camera_count,
                     get_due_time());
       }
       if (clock_.get_now() < report_time) continue;
@@ -59,8 +60,8 @@ class Feed final : private ArchiveClient::Listener {
 
   void store_block(CameraId camera, std::uint32_t sequence, MonotonicTime due_time) {
     const BlockHeader header{.camera = camera,
-                             .id = {1, sequence},
-                             .capture_utc = kStartUtc + sequence * get_block_duration(),
+                             .id = {epoch_, sequence},
+                             .capture_utc = kStartUtc + (epoch_ - 1) * 1s + sequence * get_block_duration(),
                              .duration = get_block_duration()};
     due_times_[get_key(header)] = due_time;
     ++offered_count_;
@@ -79,9 +80,13 @@ class Feed final : private ArchiveClient::Listener {
   }
 
   void print_report() {
-    fmt::print(R"({{"offered_count": {}, "unsaved_count": {}, "latencies_ms": [{:.1f}]}})"
+    double dropped_count = 0;
+    client_->visit_metrics([&](std::string_view name, double value) {
+      dropped_count += name == "archive_blocks_dropped_total" ? value : 0;
+    });
+    fmt::print(R"({{"offered_count": {}, "unsaved_count": {}, "dropped_count": {}, "latencies_ms": [{:.1f}]}})"
                "\n",
-               offered_count_, due_times_.size(), fmt::join(latencies_ms_, ", "));
+               offered_count_, due_times_.size(), dropped_count, fmt::join(latencies_ms_, ", "));
     std::fflush(stdout);
     latencies_ms_.clear();
   }
@@ -92,6 +97,7 @@ class Feed final : private ArchiveClient::Listener {
   void handle_stored_epoch(MonotonicTime /*now*/, CameraId /*camera*/, std::uint32_t /*epoch*/) override {}
 
   FeedOptions options_;
+  std::uint32_t epoch_ = options_.is_for_disk_model ? static_cast<std::uint32_t>(read_steady_clock() / 1s) : 1;
   ProcessClock clock_;
   boost::asio::io_context io_context_;
   boost::asio::signal_set signals_{io_context_, SIGUSR1};

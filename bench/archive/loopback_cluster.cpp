@@ -62,7 +62,7 @@ class LoopbackCluster::Host final : public Node {
   EventLoop loop_{io_context_, clock_};
   std::unique_ptr<FileSystem> file_system_;
   TcpNetwork network_;
-  ThreadedDiskQueue disk_queue_{loop_, ThreadedDiskQueue::kDataDirectoryReadThreadCount};
+  ThreadedDiskQueue disk_queue_{loop_, kDataDirectoryReadThreadCount};
   std::unique_ptr<Node> node_;
   std::jthread thread_;
 };

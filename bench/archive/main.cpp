@@ -27,7 +27,14 @@ int main(int argc, char** argv) try {
   restart->add_option("--days", day_count)->check(CLI::PositiveNumber);
   restart->add_option("--nodes", archive_count, "With copies of DIRECTORY/0 in DIRECTORY/1 and so on");
   restart->callback([&] { measure_large_index(directory, day_count, archive_count); });
-  for (CLI::App* command : {throughput, generate, restart}) {
+  std::string video_file;
+  bool has_disks = false;
+  CLI::App* generate_virtual = app.add_subcommand("generate-virtual", "Writes the footage for measure_disks.py");
+  generate_virtual->add_option("--days", day_count)->check(CLI::PositiveNumber);
+  generate_virtual->add_option("--video", video_file, "30 frames a second, with a GOP of 2 s")->required();
+  generate_virtual->add_flag("--disks", has_disks, "On twelve footage disks");
+  generate_virtual->callback([&] { generate_virtual_archive(directory, video_file, day_count, has_disks); });
+  for (CLI::App* command : {throughput, generate, restart, generate_virtual}) {
     command->add_option("--directory", directory, "Holds the nodes' data. Delete it afterwards.")->required();
   }
 
@@ -36,6 +43,7 @@ int main(int argc, char** argv) try {
   feed->add_option("--gateway", feed_options.gateway)->check(CLI::Range(0, 1));
   feed->add_option("--archive", feed_options.archive_addresses)->required();
   feed->add_option("--block-ms", feed_options.block_ms)->check(CLI::Range(10, 5000));
+  feed->add_flag("--disk-model", feed_options.is_for_disk_model, "The whole load, for measure_disks.py");
   feed->callback([&] { run_feed(feed_options); });
 
   CLI11_PARSE(app, argc, argv);

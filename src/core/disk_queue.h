@@ -15,6 +15,11 @@ enum class IoClass : std::uint8_t {
   kBackground,
 };
 
+// How many reads run at once. The data directory may be on an SSD or an array. A hard disk needs a few requests to
+// sort.
+inline constexpr std::size_t kDataDirectoryReadThreadCount = 12;
+inline constexpr std::size_t kHardDiskReadThreadCount = 3;
+
 // Runs the blocking calls of one disk outside the node.
 class DiskQueue {
  public:

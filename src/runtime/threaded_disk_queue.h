@@ -10,10 +10,6 @@ namespace ridgeline {
 // Runs a disk's tasks on threads of its own, and completes them on the thread of `loop`, which must outlive it.
 class ThreadedDiskQueue final : public DiskQueue {
  public:
-  // The data directory may be on an SSD or an array. A hard disk needs a few requests to sort.
-  static constexpr std::size_t kDataDirectoryReadThreadCount = 12;
-  static constexpr std::size_t kHardDiskReadThreadCount = 3;
-
   ThreadedDiskQueue(EventLoop& loop, std::size_t read_thread_count) : loop_(loop), read_threads_(read_thread_count) {}
 
   void submit_task(IoClass io_class, std::function<void()> work, std::function<void()> handle_completion) override;

@@ -96,7 +96,24 @@ tests:
       - {series: 'ridgeline_archive_writable{instance="a", node="archive:1", site_id="A2"}', values: 1 1 1 1 0x38}
       - {series: 'ridgeline_gateway_archive_cameras_without_quorum{instance="a"}', values: 0 0 0 0 40x38}
       - {series: 'ridgeline_archive_reconciled{instance="a", node="archive:1", site_id="A2"}', values: 1 1 0x40}
+      - {series: 'ridgeline_archive_disk_writable{instance="a", node="archive:1", site_id="A2", disk="d5"}', values: 1 0x41}
+      - {series: 'ridgeline_archive_disk_slow{instance="a", node="archive:1", site_id="A2", disk="d6"}', values: 0x20 1x21}
     alert_rule_test:
+      - eval_time: 5m
+        alertname: RidgelineArchiveDiskFailed
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "archive:1", site_id: A2, disk: d5}
+            exp_annotations:
+              summary: "Disk d5 of A2 is offline or read-only."
+      - eval_time: 22m
+        alertname: RidgelineArchiveDiskSlow
+        exp_alerts: []
+      - eval_time: 40m
+        alertname: RidgelineArchiveDiskSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "archive:1", site_id: A2, disk: d6}
+            exp_annotations:
+              summary: "Disk d6 of A2 is too slow for new footage."
       - eval_time: 1m
         alertname: RidgelineWiredNodeUnreachable
         exp_alerts: []

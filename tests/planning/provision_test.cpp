@@ -737,7 +737,8 @@ TEST_F(ProvisionTest, AnErrorInTheAccountsQuotesNoValue) {
 }
 
 TEST_F(ProvisionTest, RefusesArchiveSettingsWithWhichANodeCannotStart) {
-  for (const std::string setting : {"quota_mib = 0.01", "segment_mib = 0.001", "retention_days = 0.00001"}) {
+  for (const std::string setting : {"quota_mib = 0.01", "segment_mib = 0.001", "retention_days = 0.00001",
+                                    "disks = ['a', './a/']", "disks = ['.']"}) {
     EXPECT_THAT([&] { provision_sites(kSites, {}, fmt::format("{}archive.{}", kSettings, setting)); },
                 throws_config_error("settings.toml:2: archive." + setting.substr(0, setting.find(' '))));
   }

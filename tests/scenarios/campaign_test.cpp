@@ -15,15 +15,16 @@ namespace {
 TEST(CampaignScenario, IsValidForEverySeedAndCoversEveryAction) {
   std::set<Action> actions;
   for (std::uint64_t seed = 1; seed <= 2000; ++seed) {
-    for (const std::string& text : {generate_campaign_scenario(seed), generate_sparse_scenario(seed),
-                                    generate_membership_scenario(seed), generate_radio_scenario(seed)}) {
+    for (const std::string& text :
+         {generate_campaign_scenario(seed), generate_sparse_scenario(seed), generate_membership_scenario(seed),
+          generate_radio_scenario(seed), generate_disk_scenario(seed)}) {
       const Scenario scenario = parse_scenario(text);
       const Topology topology = build_topology(scenario);
       const FaultSchedule schedule(scenario, topology);
       for (const Event& event : scenario.events) actions.insert(event.action);
     }
   }
-  EXPECT_EQ(actions.size(), static_cast<std::size_t>(Action::kSlowSource) + 1);
+  EXPECT_EQ(actions.size(), static_cast<std::size_t>(Action::kDiskFailure) + 1);
 }
 
 class Campaign : public testing::TestWithParam<std::uint64_t> {};

@@ -16,13 +16,12 @@ int main(int argument_count, char** arguments) {
     context.network = &process.get_platform().wrap_network(runtime.get_network());
     std::vector<std::unique_ptr<FileSystem>> file_systems;
     std::deque<ThreadedDiskQueue> queues;
-    context.disk_queue = &queues.emplace_back(runtime.get_loop(), ThreadedDiskQueue::kDataDirectoryReadThreadCount);
+    context.disk_queue = &queues.emplace_back(runtime.get_loop(), kDataDirectoryReadThreadCount);
     for (const std::string& disk : process.get_config().archive.disks) {
       file_systems.push_back(
           make_posix_file_system(process.get_config().data_directory / disk, DirectoryAccess::kExisting));
       context.footage_disks.push_back(
-          {disk, file_systems.back().get(),
-           &queues.emplace_back(runtime.get_loop(), ThreadedDiskQueue::kHardDiskReadThreadCount)});
+          {disk, file_systems.back().get(), &queues.emplace_back(runtime.get_loop(), kHardDiskReadThreadCount)});
     }
     ArchiveConfig config = process.get_config().archive;
     config.retired_nodes = process.get_config().wired.retired;

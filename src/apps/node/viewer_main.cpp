@@ -71,6 +71,8 @@ int run_viewer(const ViewerSpec& spec, const Endpoints& endpoints, std::size_t s
   if (spec.kind == ViewerSpec::Kind::kRecording) {
     return run_while(*make_recording_viewer(context, spec.viewer, spec.recorder, writer, clock), [] { return true; });
   }
+  if (spec.kind == ViewerSpec::Kind::kSeeking)
+    return run_while(*make_seeking_viewer(context, spec.recorder, writer, clock), [] { return true; });
   if (spec.kind == ViewerSpec::Kind::kReadBack) {
     const std::unique_ptr<ArchiveReadBack> reader = make_archive_read_back(context, spec.recorder, writer, clock);
     return run_while(*reader, [&] { return !reader->is_finished(); });

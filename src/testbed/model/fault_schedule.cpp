@@ -52,6 +52,7 @@ void add_effect(const Event& event, Duration warmup, NodeFaults& faults) {
   faults.has_one_way_links |= action == Action::kOneWayLinks;
   faults.is_disk_full |= action == Action::kDiskFull;
   faults.is_fsync_failing |= action == Action::kFsyncFailure;
+  if (action == Action::kDiskFailure) faults.failed_disk_mask |= std::uint64_t{1} << event.disk_index;
   faults.is_focused |= action == Action::kFocus;
   if (action == Action::kThrottle) {
     faults.rate_factor *= event.factor;

@@ -20,6 +20,8 @@ struct NodeFaults {
   bool has_one_way_links = false;
   bool is_disk_full = false;
   bool is_fsync_failing = false;
+  // One bit per hard disk.
+  std::uint64_t failed_disk_mask = 0;
   // A camera to which every viewer also subscribes.
   bool is_focused = false;
   double rate_factor = 1;

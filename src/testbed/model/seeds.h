@@ -20,6 +20,7 @@ enum class SeedStream : std::uint8_t {
   kSparseCampaign,
   kMembershipCampaign,
   kRadioCampaign,
+  kDiskCampaign,
 };
 
 constexpr std::uint64_t derive_seed(std::uint64_t seed, SeedStream stream) {

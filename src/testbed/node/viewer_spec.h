@@ -6,7 +6,7 @@ namespace ridgeline {
 
 // What one viewer process does. `up` passes it as raw bytes in a file, to a program of the same build.
 struct ViewerSpec {
-  enum class Kind : std::uint8_t { kWorkload, kRecording, kReadBack };
+  enum class Kind : std::uint8_t { kWorkload, kRecording, kReadBack, kSeeking };
 
   Kind kind = Kind::kWorkload;
   // Shared by the parts of a recording viewer or of the read-back.

@@ -18,6 +18,8 @@ std::string generate_campaign_scenario(std::uint64_t seed);
 std::string generate_sparse_scenario(std::uint64_t seed);
 // The same maps, whose archive gains or loses a node.
 std::string generate_membership_scenario(std::uint64_t seed);
+// The same maps, with hard disks that fail.
+std::string generate_disk_scenario(std::uint64_t seed);
 // The dense map with a rate per link, sectors or shared channels, and rain.
 std::string generate_radio_scenario(std::uint64_t seed);
 

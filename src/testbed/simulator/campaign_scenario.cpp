@@ -89,6 +89,26 @@ class ScenarioGenerator {
     if (random_.draw_bernoulli(0.3)) append_camera_fault();
   }
 
+  // One archive node loses disks or footage, while the others have faults that lose nothing.
+  void append_disk_scenario() {
+    append_sparse_map(3);
+    append_workload();
+    const int disk_count = choose({2, 3, 6, 12});
+    append("disk_count = {}\nssd_mib = {}\n", disk_count, choose({16, 64, 524288}));
+    const std::string target = draw_node("archive", archive_count_);
+    for (int count = draw_integer(1, 2); count > 0; --count) {
+      const double start_s = random_.draw_uniform(0, kDurationS);
+      append_event("disk_failure", target, start_s, choose({0.05, 3.0, 15.0}));
+      append("disk_index = {}\n", draw_integer(0, disk_count - 1));
+    }
+    if (random_.draw_bernoulli(0.4)) append_transient_event(choose({"wipe", "rollback", "bit_rot"}), target);
+    for (int count = draw_integer(1, 3); count > 0; --count) {
+      const std::string_view action =
+          choose({"kill", "power_loss", "power_loss", "pause", "disk_full", "fsync_failure"});
+      append_transient_event(action, draw_node("archive", archive_count_));
+    }
+  }
+
   std::string take_text() { return fmt::format("drain_s = {}\n{}", drain_s_, text_); }
 
  private:
@@ -441,6 +461,12 @@ std::string generate_membership_scenario(std::uint64_t seed) {
 std::string generate_radio_scenario(std::uint64_t seed) {
   ScenarioGenerator generator(seed, SeedStream::kRadioCampaign, to_seconds(kRecoveryDrain));
   generator.append_radio_scenario();
+  return generator.take_text();
+}
+
+std::string generate_disk_scenario(std::uint64_t seed) {
+  ScenarioGenerator generator(seed, SeedStream::kDiskCampaign, to_seconds(kRecoveryDrain));
+  generator.append_disk_scenario();
   return generator.take_text();
 }
 

@@ -35,9 +35,11 @@ void FaultInjector::apply_due_events() {
 
 void FaultInjector::apply_step(const FaultStep& step, NodeId id) {
   SimulatedHost& host = cluster_.get_host(id);
-  SimulatedFileSystem& disk = host.get_file_system();
+  const std::vector<SimulatedFileSystem*> disks = host.list_file_systems();
   if (power_loss_deadlines_.erase(id) > 0) host.finish_power_loss();
-  if (step.phase == FaultStep::Phase::kSnapshot) snapshots_[{step.event_index, id}] = disk.take_snapshot();
+  if (step.phase == FaultStep::Phase::kSnapshot) {
+    for (const SimulatedFileSystem* disk : disks) snapshots_[{step.event_index, id}].push_back(disk->take_snapshot());
+  }
   const bool is_start = step.phase == FaultStep::Phase::kApply;
   if (is_start && step.action == Action::kPowerLoss) {
     host.begin_power_loss();
@@ -46,10 +48,15 @@ void FaultInjector::apply_step(const FaultStep& step, NodeId id) {
   host.set_faults(schedule_.get_faults(id));
   if (step.action == Action::kPartition) host.set_partitioned(scenario_.events[step.event_index].peer, is_start);
   if (!is_start) return;
-  if (step.action == Action::kWipe) disk.wipe();
-  if (step.action == Action::kRollback) disk.restore_snapshot(snapshots_.extract({step.event_index, id}).mapped());
-  if (step.action != Action::kBitRot) return;
-  for (std::uint32_t bit = 0; bit < scenario_.events[step.event_index].flipped_bit_count; ++bit) disk.flip_random_bit();
+  const auto snapshots =
+      step.action == Action::kRollback ? snapshots_.extract({step.event_index, id}) : decltype(snapshots_)::node_type();
+  const std::uint32_t bit_count =
+      step.action == Action::kBitRot ? scenario_.events[step.event_index].flipped_bit_count : 0;
+  for (std::size_t index = 0; index < disks.size(); ++index) {
+    if (step.action == Action::kWipe) disks[index]->wipe();
+    if (snapshots) disks[index]->restore_snapshot(snapshots.mapped().at(index));
+    for (std::uint32_t bit = 0; bit < bit_count; ++bit) disks[index]->flip_random_bit();
+  }
 }
 
 // Compares the schedule with the hosts, so it precedes apply_step().

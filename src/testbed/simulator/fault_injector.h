@@ -28,7 +28,7 @@ class FaultInjector {
   Cluster& cluster_;
   FaultRecorder recorder_;
   // By event index and node.
-  std::map<std::pair<std::size_t, NodeId>, SimulatedFileSystem::Snapshot> snapshots_;
+  std::map<std::pair<std::size_t, NodeId>, std::vector<SimulatedFileSystem::Snapshot>> snapshots_;
   // When each power loss that has begun is finished at the latest.
   std::map<NodeId, Duration> power_loss_deadlines_;
 };

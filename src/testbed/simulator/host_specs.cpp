@@ -41,6 +41,10 @@ std::unique_ptr<Node> make_viewer(const Scenario& scenario, const Topology& topo
     config.first_gateway = viewer == scenario.viewers.count ? 0 : config.gateway_count - 1;
     return make_recording_viewer(context, viewer, config, host.get_history(), host);
   }
+  if (context.id > readers.back()) {
+    config.first_gateway = viewer % config.gateway_count;
+    return make_seeking_viewer(context, config, host.get_history(), host);
+  }
   config.part_index = viewer - readers.front().index;
   config.part_count = static_cast<std::uint32_t>(readers.size());
   config.first_gateway = config.part_index % config.gateway_count;
@@ -78,6 +82,7 @@ std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topolo
           context, apply_archive_changes(make_gateway_config(scenario, topology, context.id.index), scenario,
                                          context.id, host.get_testbed_time()));
     case Role::kArchive:
+      if (scenario.archive.disk_count > 0) host.get_file_system().set_capacity(scenario.archive.ssd_bytes);
       return make_archive_node(context, apply_archive_changes(make_archive_config(scenario, topology), scenario,
                                                               context.id, host.get_testbed_time()));
     case Role::kViewer:
@@ -118,6 +123,8 @@ std::vector<Cluster::HostSpec> make_host_specs(const Scenario& scenario, const T
   }
   for (const NodeId id : list_read_back_hosts(scenario, topology))
     add_host(id).first_boot_time = scenario.get_drain_end();
+  for (std::uint32_t reader = 0; reader < scenario.viewers.archive_reader_count; ++reader)
+    add_host({Role::kViewer, specs.back().id.index + 1});
   return specs;
 }
 

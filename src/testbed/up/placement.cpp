@@ -162,6 +162,10 @@ void Placement::add_viewers(const Scenario& scenario, const Topology& topology) 
     recorder.first_gateway = recorder.part_index % recorder.gateway_count;
     add_process({ViewerSpec::Kind::kReadBack, run.recording_viewers.back() + 1, {}, recorder});
   }
+  for (std::uint32_t reader = 0; reader < scenario.viewers.archive_reader_count; ++reader) {
+    recorder.first_gateway = reader % recorder.gateway_count;
+    add_process({ViewerSpec::Kind::kSeeking, run.recording_viewers.back() + 2 + reader, {}, recorder});
+  }
 }
 
 void Placement::claim_loopback_address() {

@@ -6,8 +6,6 @@
 namespace ridgeline {
 namespace {
 
-// Covers footage that a stepped wall clock has labeled.
-constexpr UtcTime kEndOfFootage{std::chrono::sys_days{std::chrono::year{9999} / 1 / 1}};
 constexpr std::size_t kConcurrentRequestCount = 4;
 // "Unavailable" is not an answer, so a camera is read again from its first unavailable page.
 constexpr int kMaxPassCount = 5;

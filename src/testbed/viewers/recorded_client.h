@@ -6,6 +6,9 @@
 
 namespace ridgeline {
 
+// Covers footage that a stepped wall clock has labeled.
+inline constexpr UtcTime kEndOfFootage{std::chrono::sys_days{std::chrono::year{9999} / 1 / 1}};
+
 // Implements `Interface`, a Node, with a ViewerClient whose live events go to the history under `viewer`.
 template <typename Interface>
 class RecordedClient : public Interface, protected ViewerClient::Listener {

@@ -54,6 +54,10 @@ struct RecorderConfig {
 std::unique_ptr<Node> make_recording_viewer(const NodeContext& context, ViewerId viewer, const RecorderConfig& config,
                                             HistoryWriter& writer, const HistoryClock& clock);
 
+// Seeks to a random saved moment of a random camera and reads 10 s from there, without a pause. It records nothing.
+std::unique_ptr<Node> make_seeking_viewer(const NodeContext& context, const RecorderConfig& config,
+                                          HistoryWriter& writer, const HistoryClock& clock);
+
 // Reads its cameras' whole archive and records every block. Start it after the drain.
 class ArchiveReadBack : public Node {
  public:
