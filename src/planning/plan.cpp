@@ -76,28 +76,6 @@ void add_link(Plan& plan, std::uint32_t first, std::uint32_t second) {
   }
 }
 
-void add_listed_links(Plan& plan) {
-  const std::vector<PlannedSite>& sites = plan.sites;
-  std::multimap<std::string_view, std::uint32_t> indices_by_label;
-  for (std::uint32_t index = 0; index < sites.size(); ++index) {
-    if (has_radio(sites[index].id.role)) indices_by_label.emplace(sites[index].label, index);
-  }
-  for (std::uint32_t index = 0; index < sites.size(); ++index) {
-    const SiteRecord& record = sites[index].record;
-    if (!has_radio(sites[index].id.role) || !record.fields.contains("links")) continue;
-    std::vector<std::string> labels;
-    for (std::string& label : boost::split(labels, record.fields.at("links"), boost::is_any_of(",;|\n"))) {
-      boost::trim(label);
-      if (label.empty()) continue;
-      if (const std::size_t match_count = indices_by_label.count(label); match_count != 1) {
-        record.throw_error(
-            fmt::format(R"(links names "{}", which is the id of {} radio sites; expected 1)", label, match_count));
-      }
-      add_link(plan, index, indices_by_label.find(label)->second);
-    }
-  }
-}
-
 // A site that lists its links has no others by range.
 void add_links_by_range(Plan& plan) {
   const std::vector<PlannedSite>& sites = plan.sites;
@@ -154,9 +132,10 @@ Plan load_plan(const std::filesystem::path& sites_path, std::filesystem::path se
   SiteTable table = read_site_table(sites_path);
   Plan plan{.settings = settings_path.empty() ? PlanSettings{} : load_plan_settings(settings_path),
             .ignored = std::move(table.ignored)};
+  const auto listed_links = parse_listed_links(table.rows);
   for (SiteRow& row : table.rows) plan.sites.push_back(convert_row(std::move(row), plan.settings));
   project_plan(plan);
-  add_listed_links(plan);
+  for (const auto& [first, second] : listed_links) add_link(plan, first, second);
   add_links_by_range(plan);
   read_link_rates(plan);
   warn_of_ambiguous_cameras(plan);
