@@ -73,3 +73,17 @@ connection.
 | Release on another gateway | It is not `held_back`, and neither is a release after a restart or a pause of the decoding gateway. |
 | Archive nodes down at the read-back | A block is exempt only if at least two nodes held it and all that held it are down. Wiped or rolled-back disks exempt nothing. |
 | Retention | A block is exempt if it first became durable before `retention_start_us`, or before the last `retention_bytes` of media did. The test bed computes both from the scenario, not from the archive's answers. |
+
+## `never_saved` per route
+
+One shedding camera anywhere excused every stalled backfill, so the rule would never have applied to a large installation.
+
+| who is excused | assessment |
+| --- | --- |
+| Only the shedding camera | A watched camera keeps its video on a full route, and would be blamed. |
+| The cameras of its gateway | One throttled camera would excuse half of the valley. |
+| Those on its best path | Blocks spread over many paths. |
+| **Those that shared a radio with it, while that radio was over half busy** | Adopted. The emulator records them. |
+
+A processor or a wired link can be the bottleneck too. So if no such radio explains the shedding, or the gateway has a fault, all cameras of
+that gateway are excused. No camera is excused that the old rule blamed.

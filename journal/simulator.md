@@ -117,3 +117,24 @@ It also found one real defect. Seed 1668 of the first 3,000 lost 29 saved blocks
 oldest footage on running out of space, one of them for only half a second, and the third was dead. The first response,
 classing a full disk as data loss so that it hit one node at a time, only hid that, and was reverted. The archive now
 deletes nothing for a short ENOSPC, and the campaign again fills any number of disks at once.
+
+## The state in 17 GB
+
+`state` took 59.1 GB and 28 CPU-minutes. Replicas already shared each block by reference, so deduplication had nothing to gain.
+
+| option | result |
+| --- | --- |
+| An archive quota | It works, but the read-back then covers only recent footage. |
+| Payloads as handles | The checker would no longer see the real bytes. |
+| **Runs of the source's generator, stored as seeds** | **17.1 GB and 28 CPU-minutes.** SplitMix64 is invertible, so two words reveal a run, at any offset of any file format. Other bytes are kept as they are, so the coding is lossless and bit flips still show. |
+
+On a twenty-first of the state, the peak fell from 2.7 to 1.0 GB and no longer grows with the duration. CPU time rose from 45 to 51 s
+there, in one run each on a busy machine, because each replica codes and regenerates its own copy. What remains is the product's own
+memory, such as 3 s of blocks in cameras and 5 s in gateways. Encryption at rest would defeat the coding.
+
+The wired fabric scanned every connection in each step. It now visits only those with something to send, in the same order, so
+histories are identical. With 2, 10 and 30 gateways and 20 viewers each, its share of a profile fell from 0.003, 0.012 and 0.085 s per
+simulated second to 0.002, 0.010 and 0.034. The rest follows the number of messages.
+
+A read-back through a link that is little faster than the video never caught up with the cameras: a chain with two cameras was ended
+after ten CPU-minutes and 9 GB. Cameras and relays now stop 5 s into the read-back, so a normal one still competes with live video.
