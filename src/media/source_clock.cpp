@@ -47,8 +47,6 @@ constexpr Duration kMaxSteadyDelay = 500ms;
 constexpr Duration kProgressTimeout = 10500ms;
 // In that time. A slower catch-up takes minutes, and a new connection gives live video sooner.
 constexpr Duration kMinCatchUp = 300ms;
-// While a pair of rarer reports may still explain the delay.
-constexpr Duration kRateTimeout = 70s;
 // The timeout doubles this often while new connections have the same delay.
 constexpr int kMaxBackoffCount = 6;
 
@@ -72,7 +70,7 @@ UndatedFrame SourceClock::add_frame(const SourceTiming& timing) {
   add_sample(*timing.arrival_time, from_ticks(source.decode_ticks));
   if (timing.presentation_ticks) {
     update_join(timing, source);
-    stream_.last_source_ticks = *timing.presentation_ticks;
+    stream_.previous_source_ticks = std::exchange(stream_.last_source_ticks, *timing.presentation_ticks);
     apply_pending_readings();
   }
   if (stream_.recent.is_full()) {
@@ -96,6 +94,10 @@ MonotonicTime SourceClock::get_hold_deadline() const {
   deadline = std::max(deadline, stream_.parallel_hold_deadline);
   if (stream_.slow_rate_time && expects_reading()) {
     deadline = std::max(deadline, *stream_.slow_rate_time + kMaxRateHoldDuration);
+    // If no second report follows the first, the frames' own rate decides by then.
+    if (stream_.slow_rate_start && !stream_.has_measured_rate) {
+      deadline = std::max(deadline, sender_report_time_ + kMaxRateHoldDuration);
+    }
   }
   deadline = std::max(deadline, compute_start_rate_deadline());
   // Dates cannot go back. Frames that are known to be older than the last date must not pass as live with it.
@@ -393,9 +395,14 @@ void SourceClock::update_scale() {
   const double slow_threshold = is_trusted ? kMinSlowScale : stream_.scale;
   const double fast_threshold = is_trusted ? kMaxFastScale : stream_.scale;
   // Readings measure the rate better, but they can be rare, and an earlier stream's may have shown this one.
-  const bool awaits_readings = stream_.has_probed_rate || has_sender_reports();
+  const bool awaits_readings = stream_.has_probed_rate || expects_report();
   const bool is_reported =
       !stream_.is_delay_verified && is_trusted && std::abs(mean_scale / reported_scale_ - 1) < kScaleTolerance;
+  if (mean_scale <= kMinSlowScale || !is_trusted) {
+    stream_.slow_rate_start.reset();
+  } else if (!stream_.slow_rate_start) {
+    stream_.slow_rate_start = first;
+  }
   if (mean_scale > slow_threshold && (!awaits_readings || is_reported) && !stream_.has_proven_queue &&
       stream_.prompt_reply_time >= first.arrival_time) {
     const double scale = std::min(mean_scale, measure_steady_scale());
@@ -419,11 +426,16 @@ bool SourceClock::is_gain_within_burst() const {
                           from_ticks((depth + 1) * timeline_.get_frame_interval_ticks());
 }
 
-// Also removes the delay that the previous scale has caused during `window`.
+// Also removes the delay that the previous scale has caused during `window`, or while a sender report was awaited.
 void SourceClock::raise_scale(const Window& window, double scale) {
-  const Sample& first = window.samples.front();
+  const std::optional<Sample>& start = stream_.slow_rate_start;
+  const bool has_awaited_report =
+      start && start->arrival_time < window.samples.front().arrival_time && has_report_within(kMaxReportInterval);
+  const Sample first = has_awaited_report ? *start : window.samples.front();
   const Sample& last = window.samples.back();
-  const double unexplained_scale = std::max(window.compute_mean_scale() - scale, 0.0);
+  const double mean_scale =
+      divide_durations(last.arrival_time - first.arrival_time, last.source_time - first.source_time);
+  const double unexplained_scale = std::max(mean_scale - scale, 0.0);
   reduce_delay(last.delay - first.delay - scale_duration(last.source_time - first.source_time, unexplained_scale));
   set_scale(scale);
 }
@@ -480,6 +492,7 @@ void SourceClock::check_slow_rate() {
   const Sample& last = stream_.recent.samples.back();
   stream_.probed_delay = std::min(stream_.probed_delay, last.delay);
   stream_.start_reading_delay = std::min(stream_.start_reading_delay, last.delay);
+  stream_.stated_delay = std::min(stream_.stated_delay, last.delay);
   stream_.is_delay_verified &= needs_round_trip();
   // Slow timestamps also shorten a delay that readings state. Frames this late lose nothing by waiting for the rate.
   const bool awaits_rate =
@@ -499,7 +512,8 @@ void SourceClock::check_progress() {
   // A new connection does not cure a delay that every connection has from its start.
   const bool is_constant = stream_.min_delay >= kMinProbedDelay && last.delay < stream_.min_delay + kMaxSteadyDelay;
   Duration timeout = kProgressTimeout * (is_constant ? 1 << late_stream_count_ : 1);
-  if (stream_.slow_rate_time && has_sender_reports()) timeout = std::max(timeout, kRateTimeout);
+  // A pair of rare reports may still explain the delay.
+  if (stream_.slow_rate_time && has_report_within(kMaxReportInterval)) timeout = std::max(timeout, kMaxReportInterval);
   if (last.delay < kMaxSteadyDelay) {
     stream_.progress.reset();
   } else if (!stream_.progress || last.delay < stream_.progress->delay - kMinCatchUp) {

@@ -104,6 +104,10 @@ class SourceClock {
   [[nodiscard]] Duration get_delay() const {
     return stream_.recent.samples.empty() ? 0s : stream_.recent.samples.back().delay;
   }
+  // Whether readings of the source's clock bound the frames' age. Otherwise the source may hide a delay.
+  [[nodiscard]] bool is_age_verified() const;
+  // Whether the input fits a second explanation, by which the frames' dates would differ by over 1 s.
+  [[nodiscard]] bool is_date_estimated() const;
   // When the capture of the stream's next frame is expected. kDistantPast before its first frame.
   [[nodiscard]] MonotonicTime estimate_next_capture_time() const;
   // Real seconds per second of the source's timestamps.
@@ -186,6 +190,11 @@ class SourceClock {
 
     // Of the last frame, as the source stamped it.
     std::int64_t last_source_ticks = 0;
+    std::int64_t previous_source_ticks = 0;
+    // A reading was related to the frames' timestamps, and no copy of one.
+    bool has_clock_reading = false;
+    // The part of the delay that only readings have shown. They may be wrong.
+    Duration stated_delay{};
     std::vector<ClockReading> pending_readings;
     std::optional<std::int64_t> start_reading_ticks;
     // The part of the delay that only the reading of kind kStart has shown.
@@ -213,6 +222,8 @@ class SourceClock {
     bool is_delay_verified = false;
     // When the delay became large enough, and grew steadily enough, to suggest slow timestamps.
     std::optional<MonotonicTime> slow_rate_time;
+    // From where the frames have arrived at least kMinSlowScale times slower than their timestamps.
+    std::optional<Sample> slow_rate_start;
     MonotonicTime prompt_reply_time = kDistantPast;
 
     // The last frame at which a large delay began or shrank.
@@ -261,14 +272,18 @@ class SourceClock {
   void measure_rate(const ClockReading& reading, Duration source_time);
   void restore_backlog_delays();
   void require_delay(Duration min_delay);
-  [[nodiscard]] bool has_sender_reports() const;
-  [[nodiscard]] bool expects_reading() const { return has_sender_reports() || stream_.can_probe; }
+  [[nodiscard]] bool has_report_within(Duration interval) const;
+  [[nodiscard]] bool expects_report() const;
+  [[nodiscard]] bool expects_reading() const { return expects_report() || stream_.can_probe; }
+  [[nodiscard]] bool has_prompt_reply() const;
 
   SourceTimeline timeline_;
   Stream stream_;
   MonotonicTime sender_report_time_ = kDistantPast;
   // What readings have last shown, in any stream.
   double reported_scale_ = 1;
+  // Readings have shown, in any stream, that what looked like slow timestamps was a queue.
+  bool has_refuted_scale_ = false;
   bool follows_hidden_delay_ = false;
   // The last stream was replaced for its delay, and readings had shown that its timestamps were right.
   bool follows_true_delay_ = false;

@@ -17,6 +17,10 @@ inline constexpr Duration kMinHeldDelay = 750ms;
 inline constexpr Duration kMaxStatedDelay = 60s;
 // A parallel session's lead must exceed that of a reordered frame.
 inline constexpr Duration kMinParallelLead = 400ms;
+// Sender reports are usually 5 s apart, and otherwise mostly 10 s. Some cameras send one a minute, or only one.
+inline constexpr Duration kUsualReportInterval = 6s;
+inline constexpr Duration kMaxAwaitedReportInterval = 11s;
+inline constexpr Duration kMaxReportInterval = 70s;
 inline constexpr Duration kMinProgress = 100ms;
 inline constexpr Duration kMaxPromptRoundTrip = 60ms;
 inline constexpr Duration kReplyValidity = 1s;

@@ -17,8 +17,7 @@ using Kind = ClockReading::Kind;
 constexpr std::size_t kMaxPendingReadingCount = 16;
 // Before the first frame, a source may state that frame's timestamp instead of its clock.
 constexpr Duration kMinStatedAge = 50ms;
-// Several times the longest usual interval between sender reports.
-constexpr Duration kSenderReportTimeout = 70s;
+constexpr Duration kMaxDateError = 1s;
 // A shorter wait for the first frame cannot hide enough age to make old video live.
 constexpr Duration kMinParallelStartWait = 1500ms;
 // Covers a wait of 2 s for the parallel session's first keyframe, and its measurement.
@@ -39,24 +38,41 @@ void SourceClock::add_reading(const ClockReading& reading) {
 bool SourceClock::needs_probe() const {
   if (!stream_.can_probe || stream_.recent.samples.empty()) return false;
   // Reports cannot refute a delay, since they may state the last packet's timestamp.
-  if (has_sender_reports() &&
+  if (has_report_within(needs_round_trip() ? kUsualReportInterval : kMaxReportInterval) &&
       (stream_.start_reading_delay < kMinHeldDelay || !stream_.recent.is_full() || stream_.probe_time != kDistantPast))
     return false;
   const Sample& last = stream_.recent.samples.back();
   if (last.arrival_time < stream_.probe_time + kMinWindowDuration + kMaxPromptRoundTrip) return false;
   // Without a prompt reply, the delay is in the connection.
   return stream_.is_start_unverified ||
-         (needs_round_trip() && last.arrival_time < stream_.prompt_reply_time + kReplyValidity &&
+         (needs_round_trip() && has_prompt_reply() &&
           (!stream_.is_delay_verified || last.delay > stream_.probed_delay + kMinProgress));
 }
 
 bool SourceClock::needs_parallel_session() const {
-  if (stream_.recent.samples.empty() || stream_.has_opened_parallel_session || expects_reading()) return false;
-  if (stream_.start.arrival_time - kMinParallelStartWait > stream_.request_time) return true;
+  if (stream_.recent.samples.empty() || stream_.has_opened_parallel_session || stream_.can_probe) return false;
+  if (!expects_report() && !stream_.rate_reading &&
+      stream_.start.arrival_time - kMinParallelStartWait > stream_.request_time)
+    return true;
   // Without a prompt reply, the delay is in the connection.
-  return stream_.recent.is_full() && get_delay() >= kMinParallelLead + kMinProbedDelay &&
-         stream_.recent.samples.back().arrival_time < stream_.prompt_reply_time + kReplyValidity &&
+  return !has_report_within(kUsualReportInterval) && stream_.recent.is_full() &&
+         get_delay() >= kMinParallelLead + kMinProbedDelay && has_prompt_reply() &&
          measure_steady_scale() >= kMinSlowScale;
+}
+
+bool SourceClock::has_prompt_reply() const {
+  return stream_.recent.samples.back().arrival_time < stream_.prompt_reply_time + kReplyValidity;
+}
+
+// A rate that only the frames have shown may be that of a growing queue.
+bool SourceClock::is_age_verified() const {
+  return stream_.has_clock_reading && (stream_.scale <= 1 || stream_.has_measured_rate);
+}
+
+bool SourceClock::is_date_estimated() const {
+  if (stream_.stated_delay > kMaxDateError || (stream_.scale > 1 && !stream_.has_measured_rate)) return true;
+  // A growing delay that is not in the connection is a queue in the camera, or slow timestamps.
+  return stream_.slow_rate_time && !stream_.has_proven_queue && get_delay() > kMaxDateError && has_prompt_reply();
 }
 
 void SourceClock::record_parallel_session(MonotonicTime now) {
@@ -84,9 +100,12 @@ void SourceClock::apply_parallel_reading(const ClockReading& reading) {
   require_delay(compute_stated_delay(reading));
 }
 
-bool SourceClock::has_sender_reports() const {
-  return !stream_.recent.samples.empty() &&
-         stream_.recent.samples.back().arrival_time < sender_report_time_ + kSenderReportTimeout;
+bool SourceClock::has_report_within(Duration interval) const {
+  return !stream_.recent.samples.empty() && stream_.recent.samples.back().arrival_time < sender_report_time_ + interval;
+}
+
+bool SourceClock::expects_report() const {
+  return has_report_within(has_refuted_scale_ ? kMaxReportInterval : kMaxAwaitedReportInterval);
 }
 
 // Some sources, such as those built on live555, give the next frame the `rtptime` of their reply as its timestamp,
@@ -123,6 +142,8 @@ void SourceClock::apply_reading(const ClockReading& reading) {
   }
   if (reading.kind == Kind::kProbe && (is_unrelated || compute_stated_delay(reading) < -kMaxLead))
     return disable_probes();
+  stream_.has_clock_reading |=
+      !is_unrelated && frame_lead != 0s && reading.source_ticks != stream_.previous_source_ticks;
   stream_.has_independent_clock |= !is_unrelated && compute_stated_delay(reading) > kMinProbedDelay;
   if (reading.kind == Kind::kSenderReport ||
       reading.arrival_time.time_since_epoch() - reading.sender_time <= kMaxPromptRoundTrip) {
@@ -141,6 +162,7 @@ void SourceClock::apply_start_reading(const ClockReading& reading, Duration fram
   const Duration start_lead = frame_lead - (last.source_time - stream_.start.source_time);
   if (start_lead < -kMinStatedAge && start_lead > -kMaxStatedDelay) {
     const Duration previous_delay = get_delay();
+    stream_.has_clock_reading = true;
     require_delay(last.arrival_time - reading.arrival_time - frame_lead);
     stream_.start_reading_delay = get_delay() - previous_delay;
     return;
@@ -149,6 +171,7 @@ void SourceClock::apply_start_reading(const ClockReading& reading, Duration fram
   // start. If it has not advanced, the source has either stalled or stated its first packet's timestamp.
   const Duration wait = stream_.start.arrival_time.time_since_epoch() - reading.sender_time;
   const bool is_plausible = start_lead > 0s && start_lead < wait + kMinProbedDelay;
+  stream_.has_clock_reading |= is_plausible;
   const Duration unexplained_wait = std::max<Duration>(wait - (is_plausible ? start_lead : 0s), 0s);
   stream_.is_start_unverified = unexplained_wait > kMinHeldDelay || follows_hidden_delay_;
   if (get_assumed_delay() <= unexplained_wait) return;
@@ -159,6 +182,7 @@ void SourceClock::apply_start_reading(const ClockReading& reading, Duration fram
 // An `rtptime` that does not advance is a constant, not a clock. Only the frames can then show a backlog.
 void SourceClock::retract_start_reading() {
   disable_probes();
+  stream_.has_clock_reading &= has_report_within(kMaxReportInterval);
   if (stream_.start_reading_delay == 0s) return;
   reduce_delay(std::exchange(stream_.start_reading_delay, 0s));
   stream_.assumed_delay = std::min(stream_.start.delay, get_delay());
@@ -181,7 +205,7 @@ void SourceClock::measure_rate(const ClockReading& reading, Duration source_time
   const RateReading current{reading.kind, source_time, reading.sender_time, reading.arrival_time};
   if (!stream_.rate_reading || stream_.rate_reading->kind != reading.kind) {
     // An occasional probe must not interrupt the measurement by reports.
-    if (stream_.rate_reading && reading.kind == Kind::kProbe && has_sender_reports()) return;
+    if (stream_.rate_reading && reading.kind == Kind::kProbe && has_report_within(kUsualReportInterval)) return;
     stream_.rate_reading = current;
     if (!stream_.has_measured_rate) {
       // A clock that is ahead of the frames also covers their wait, and its next reading restores a true delay.
@@ -198,11 +222,12 @@ void SourceClock::measure_rate(const ClockReading& reading, Duration source_time
   if (source_step <= 0s || reading.sender_time < previous.sender_time) return;
 
   const double reported_scale = divide_durations(reading.sender_time - previous.sender_time, source_step);
-  stream_.has_measured_rate = true;
+  const bool had_measured_rate = std::exchange(stream_.has_measured_rate, true);
   stream_.has_probed_rate |= reading.kind == Kind::kProbe;
   // The readings refute a scale that rested on prompt replies, so frames have been dated too late.
-  stream_.needs_reconnection |=
-      previous.unverified_duration > 0s && stream_.scale >= kMinSlowScale && reported_scale < 1 + kScaleTolerance;
+  if (!had_measured_rate && stream_.scale >= kMinSlowScale && reported_scale < 1 + kScaleTolerance) {
+    stream_.needs_reconnection = has_refuted_scale_ = true;
+  }
   // The arrivals must agree. A step of the camera's clock, or a report that pairs the time of sending with a queued
   // frame, would otherwise hide a stall. A backlog distorts those of the frames, but not of readings that bypass it.
   const double arrival_scale = stream_.has_independent_clock
@@ -238,6 +263,7 @@ void SourceClock::require_delay(Duration min_delay) {
   stream_.is_start_unverified = false;
   stream_.has_hidden_delay |= increase > kMinHeldDelay && stream_.recent.samples.size() > 1;
   if (increase > 0s) increase_delay(increase);
+  stream_.stated_delay += std::max<Duration>(increase, 0s);
   if (increase > kMinProbedDelay) stream_.min_delay = get_delay();
   // A source that states its last packet's timestamp never shows a delay, so only a delay is informative.
   if (min_delay < kMinProbedDelay) return;

@@ -39,6 +39,10 @@ struct CapturedFrame {
   bool follows_damage = false;
   // kCameraSilent if they were lost only because the source's connection had ended.
   GapCause damage_cause = GapCause::kSourceDamaged;
+  // No reading of the source's clock bounds the frame's age, so it may be older than capture_time says.
+  bool is_age_unverified = false;
+  // capture_time is one of two explanations that differ by over 1 s.
+  bool is_date_estimated = false;
 };
 
 // Never blocks. Capture starts at the first read_frame() call, and the first frame is a keyframe.

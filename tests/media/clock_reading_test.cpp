@@ -4,7 +4,6 @@
 
 #include "core/random.h"
 #include "media/rtp_stream_fixture.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -184,6 +183,17 @@ class ClockReadingTest : public RtpStreamTest {
     }
   }
 
+  // Every frame whose date is off by over 1 s has `mark`. Returns their number.
+  std::size_t expect_errors_marked(bool CapturedFrame::*mark) const {
+    std::size_t misdated_count = 0;
+    for (std::size_t index = 0; index < frames.size(); ++index) {
+      if (std::chrono::abs(frames[index].capture_time - get_capture_time(index)) <= 1s) continue;
+      ++misdated_count;
+      EXPECT_TRUE(frames[index].*mark) << index;
+    }
+    return misdated_count;
+  }
+
   int probe_count = 0;
   // Of the last session. Replies to keep-alives are always prompt, and are left out.
   Transcript transcript;
@@ -319,7 +329,8 @@ TEST_F(ClockReadingTest, TakesAFastGrowingQueueWithoutReadingsForSlowTimestamps)
   ASSERT_NO_FATAL_FAILURE(
       expect_identical_input({.scale = 2, .has_rtp_info = false, .shared_encoder = encoder, .capture_slowdown = 2},
                              {.get_send_time = make_queue(0s, 0.5), .has_rtp_info = false, .shared_encoder = encoder}));
-  EXPECT_KNOWN_BUG(86, measure_errors().second <= kTolerance);
+  EXPECT_GT(expect_errors_marked(&CapturedFrame::is_age_unverified), 100);
+  expect_errors_marked(&CapturedFrame::is_date_estimated);
 }
 
 // The first camera waits 4 s for its next keyframe. The second delays the frames of all sessions by 4 s.
@@ -328,7 +339,7 @@ TEST_F(ClockReadingTest, TakesAStallBeforeTheFirstFrameWithoutReadingsForASlowSt
   ASSERT_NO_FATAL_FAILURE(
       expect_identical_input({.has_rtp_info = false, .shared_encoder = encoder, .capture_offset = 4s},
                              {.get_send_time = make_queue(4s, 1), .has_rtp_info = false, .shared_encoder = encoder}));
-  EXPECT_KNOWN_BUG(83, measure_errors().second <= kTolerance);
+  EXPECT_GT(expect_errors_marked(&CapturedFrame::is_age_unverified), 100);
 }
 
 TEST_F(ClockReadingTest, DatesASlowStart) {
@@ -544,7 +555,7 @@ TEST_F(ClockReadingTest, TakesReportsThatAreAheadOfARunningRtpTimeForADelay) {
                               .max_probe_latency = 3ms,
                               .capture_offset = -5s},
                              {.report_interval = 5s, .report_error_ticks = to_ticks(5s), .max_probe_latency = 3ms}));
-  EXPECT_KNOWN_BUG(152, measure_errors().first >= -kTolerance);
+  EXPECT_GT(expect_errors_marked(&CapturedFrame::is_date_estimated), 100);
 }
 
 // The first rtptime is the first frame's timestamp, so only the reports show the delay.
@@ -580,7 +591,7 @@ TEST_F(ClockReadingTest, TakesReportsThatAreWronglyAheadForADelay) {
                               .report_interval = 5s,
                               .capture_offset = -5s},
                              {.has_rtp_info = false, .report_interval = 5s, .report_error_ticks = to_ticks(5s)}));
-  EXPECT_KNOWN_BUG(152, measure_errors().first > -kLiveDeadline);
+  EXPECT_GT(expect_errors_marked(&CapturedFrame::is_date_estimated), 100);
 }
 
 TEST_F(ClockReadingTest, MeasuresSlowTimestampsWithoutReportsOnceTheReportsHaveStopped) {
@@ -608,6 +619,70 @@ TEST_F(ClockReadingTest, KeepsASessionWithSlowTimestampsAndRareReports) {
     play({.scale = 1.5, .has_rtp_info = false, .report_interval = 10s, .first_report_delay = 10s});
     EXPECT_FALSE(ingest.get_clock().needs_reconnection());
     EXPECT_LE(ingest.get_clock().get_delay(), kTolerance);
+  }
+}
+
+TEST_F(ClockReadingTest, DatesSlowTimestampsWithASingleReport) {
+  for (const bool has_rtp_info : {true, false}) {
+    for (const double scale : {1.2, 1.5, 2.0}) {
+      for (const Duration first_report_delay : {100ms, 1000ms, 4000ms}) {
+        SCOPED_TRACE(testing::Message() << has_rtp_info << " " << scale << " " << first_report_delay.count());
+        reset_receiver();
+        play({.play_time = kStartTime - 20ms,
+              .scale = scale,
+              .has_rtp_info = has_rtp_info,
+              .report_interval = 1h,
+              .first_report_delay = first_report_delay});
+        EXPECT_FALSE(ingest.get_clock().needs_reconnection());
+        EXPECT_EQ(frames.size(), kFrameCount);
+        expect_errors_within(800ms);
+        expect_errors_within(kTolerance, 450);
+        EXPECT_EQ(frames.back().is_age_unverified, !has_rtp_info);
+      }
+    }
+  }
+}
+
+TEST_F(ClockReadingTest, FindsAGrowingQueueWithASingleReportByAProbeOrAParallelSession) {
+  for (const bool has_rtp_info : {true, false}) {
+    reset_receiver();
+    play({.get_send_time = make_queue(0s, 0.7),
+          .has_rtp_info = has_rtp_info,
+          .report_interval = 1h,
+          .shared_encoder = SharedEncoder{}});
+    expect_errors_within(kTolerance);
+  }
+}
+
+TEST_F(ClockReadingTest, WaitsForRareReportsOnceTheyHaveShownAQueue) {
+  const Camera camera{.get_send_time = make_queue(0s, 0.7), .has_rtp_info = false, .report_interval = 20s};
+  play(camera);
+  ASSERT_TRUE(ingest.get_clock().needs_reconnection());
+  expect_errors_marked(&CapturedFrame::is_date_estimated);
+  reconnect();
+  play(camera);
+  EXPECT_EQ(ingest.get_clock().get_scale(), 1);
+}
+
+TEST_F(ClockReadingTest, VerifiesTheAgeOnlyByAReadingThatIsNoCopyOfATimestamp) {
+  const MonotonicTime play_time = kStartTime - 20ms;
+  const std::vector<std::pair<Camera, bool>> cases{
+      {{.play_time = play_time}, true},
+      {{.play_time = play_time, .has_rtp_info = false, .report_interval = 5s}, true},
+      {{.has_rtp_info = false}, false},
+      {{.play_time = play_time, .wrong_rtp_time = to_ticks(1h)}, false},
+      {{.play_time = play_time, .wrong_rtp_time = 0}, false},
+      {{.has_rtp_info = false, .report_interval = 5s, .report_error_ticks = to_ticks(2h)}, false},
+      {{.has_rtp_info = false,
+        .report_interval = 5s,
+        .first_report_delay = 110ms,
+        .report_error_ticks = -to_ticks(10ms)},
+       false}};
+  for (std::size_t index = 0; index < cases.size(); ++index) {
+    reset_receiver();
+    play(cases[index].first);
+    EXPECT_EQ(!frames.back().is_age_unverified, cases[index].second) << index;
+    EXPECT_TRUE(std::ranges::none_of(frames, &CapturedFrame::is_date_estimated)) << index;
   }
 }
 

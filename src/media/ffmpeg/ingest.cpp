@@ -92,8 +92,10 @@ std::optional<CapturedFrame> Ingest::date_frame(AcceptedFrame accepted) {
   end_time_ = times.capture_time + times.duration;
   accepted.frame.decode_ticks = times.timestamps.decode_ticks;
   accepted.frame.presentation_ticks = times.timestamps.presentation_ticks;
-  return CapturedFrame{std::move(accepted.frame), times.capture_time, times.duration, accepted.follows_damage,
-                       damage_cause};
+  return CapturedFrame{
+      std::move(accepted.frame), times.capture_time, times.duration,
+      accepted.follows_damage,   damage_cause,       accepted.timing.arrival_time && !clock_.is_age_verified(),
+      clock_.is_date_estimated()};
 }
 
 std::optional<CapturedFrame> Ingest::process_packet(const SourcePacket& packet) {
