@@ -87,12 +87,12 @@ class CameraFleet::Cell final : private Radio {
 
  private:
   void send(MonotonicTime now, NodeId neighbor, ByteView frame) override {
-    if (neighbor == kGatewayId) return transport_.queue_datagram(neighbor, frame);
+    if (neighbor == kGatewayId) return transport_.queue_datagram(now, neighbor, frame);
     deliver_frame(now, cameras.at(neighbor.index / relay_count_), frame);
   }
 
   void broadcast(MonotonicTime now, ByteView frame) override {
-    transport_.queue_datagram(kGatewayId, frame);
+    transport_.queue_datagram(now, kGatewayId, frame);
     for (FleetCamera& camera : cameras) deliver_frame(now, camera, frame);
   }
 

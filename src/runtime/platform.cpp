@@ -3,6 +3,7 @@
 namespace ridgeline {
 
 std::unique_ptr<UdpRadioDevice> Platform::make_radio_device(UdpTransport& transport) {
+  transport.bypass_routes();
   return std::make_unique<UdpRadioDevice>(transport);
 }
 

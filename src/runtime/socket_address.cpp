@@ -49,11 +49,14 @@ bool SocketAddress::is_loopback() const {
   return IN6_IS_ADDR_LOOPBACK(&address) || (IN6_IS_ADDR_V4MAPPED(&address) && address.s6_addr[12] == IN_LOOPBACKNET);
 }
 
+ByteView SocketAddress::get_host_bytes() const {
+  if (get_family() == AF_INET6) return storage_.ipv6.sin6_addr.s6_addr;
+  return {reinterpret_cast<const std::uint8_t*>(&storage_.ipv4.sin_addr), sizeof(in_addr)};
+}
+
 std::string SocketAddress::format_host() const {
   std::array<char, INET6_ADDRSTRLEN> text{};
-  const void* address =
-      get_family() == AF_INET ? static_cast<const void*>(&storage_.ipv4.sin_addr) : &storage_.ipv6.sin6_addr;
-  ::inet_ntop(get_family(), address, text.data(), text.size());
+  ::inet_ntop(get_family(), get_host_bytes().data(), text.data(), text.size());
   return text.data();
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "core/bytes.h"
 #include "core/ids.h"
 
 namespace ridgeline {
@@ -24,6 +25,8 @@ class SocketAddress {
   [[nodiscard]] std::uint16_t get_port() const { return ntohs(storage_.ipv4.sin_port); }
   [[nodiscard]] int get_family() const { return storage_.ipv4.sin_family; }
   [[nodiscard]] bool is_loopback() const;
+  // The IP address, in network byte order.
+  [[nodiscard]] ByteView get_host_bytes() const;
   [[nodiscard]] std::string format_host() const;
   [[nodiscard]] const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&storage_); }
   [[nodiscard]] socklen_t size() const { return get_family() == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6); }

@@ -19,10 +19,13 @@ class UdpRadioDevice : public RadioDevice {
   UdpRadioDevice& operator=(const UdpRadioDevice&) = delete;
 
   [[nodiscard]] std::span<const NodeId> get_neighbors() const override { return transport_.get_neighbors(); }
-  void write_frame(MonotonicTime /*now*/, std::span<const NodeId> receivers, ByteView frame) override {
-    for (const NodeId receiver : receivers) transport_.queue_datagram(receiver, frame);
+  void write_frame(MonotonicTime now, std::span<const NodeId> receivers, ByteView frame) override {
+    for (const NodeId receiver : receivers) transport_.queue_datagram(now, receiver, frame);
   }
   std::optional<ReceivedFrame> read_frame(MonotonicTime now) override { return transport_.read_datagram(now); }
+  [[nodiscard]] RadioIndex get_radio_index(NodeId neighbor) const override {
+    return transport_.get_radio_index(neighbor);
+  }
   void set_link_state(NodeId neighbor, bool is_up) override { transport_.set_confirmed(neighbor, is_up); }
 
   // Passes one batch of frames through get_radio() to `node`.

@@ -21,7 +21,8 @@ constexpr int kSocketBufferBytes = 4 << 20;
 // One packet's buffers for sendmmsg() or recvmsg().
 struct PacketSlot {
   iovec data;
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> control;
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval)) +
+                                                CMSG_SPACE(sizeof(in6_pktinfo))> control;
 
   msghdr make_header(std::uint8_t* bytes, std::size_t size_bytes) {
     data = {bytes, size_bytes};
@@ -33,11 +34,23 @@ void set_option(int socket, int level, int name, int value) {
   check_system_call(::setsockopt(socket, level, name, &value, sizeof(value)), "setsockopt");
 }
 
-void set_segment_size(msghdr& header, std::uint16_t segment_size) {
-  header.msg_controllen = CMSG_SPACE(sizeof(segment_size));
-  cmsghdr* control = CMSG_FIRSTHDR(&header);
-  *control = {.cmsg_len = CMSG_LEN(sizeof(segment_size)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-  std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
+// Requires room behind header.msg_controllen.
+template <typename Value>
+void append_control_message(msghdr& header, int level, int type, const Value& value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<std::uint8_t*>(header.msg_control) + header.msg_controllen);
+  *control = {.cmsg_len = CMSG_LEN(sizeof(value)), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+  header.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+void select_interface(msghdr& header, const SocketAddress& source, NeighborInterfaces::InterfaceIndex interface) {
+  if (source.get_family() == AF_INET6) {
+    return append_control_message(header, SOL_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_ifindex = interface});
+  }
+  // This message replaces the bound address.
+  in_pktinfo info{.ipi_ifindex = static_cast<int>(interface)};
+  std::memcpy(&info.ipi_spec_dst, source.get_host_bytes().data(), sizeof(info.ipi_spec_dst));
+  append_control_message(header, SOL_IP, IP_PKTINFO, info);
 }
 
 template <typename Value>
@@ -51,11 +64,17 @@ std::optional<Value> find_control_message(msghdr& header, int level, int type) {
   return std::nullopt;
 }
 
+NeighborInterfaces::InterfaceIndex get_arrival_interface(msghdr& header) {
+  if (const auto info = find_control_message<in_pktinfo>(header, SOL_IP, IP_PKTINFO)) return info->ipi_ifindex;
+  return find_control_message<in6_pktinfo>(header, SOL_IPV6, IPV6_PKTINFO).value_or(in6_pktinfo{}).ipi6_ifindex;
+}
+
 }  // namespace
 
 UdpTransport::UdpTransport(const SocketAddress& address, const AddressBook& neighbors)
     : socket_(
           check_system_call(::socket(address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
+      local_address_(address),
       receive_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kMaxPacketBytes)) {
   set_option(socket_.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   set_option(socket_.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
@@ -80,6 +99,19 @@ void UdpTransport::set_neighbors(const AddressBook& neighbors) {
     neighbors_.push_back(neighbor);
     addresses_.push_back(address);
   }
+  if (interfaces_) interfaces_->set_neighbors(addresses_);
+}
+
+void UdpTransport::bypass_routes() {
+  const bool is_ipv6 = local_address_.get_family() == AF_INET6;
+  set_option(socket_.get(), is_ipv6 ? SOL_IPV6 : SOL_IP, is_ipv6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
+  interfaces_.emplace(local_address_).set_neighbors(addresses_);
+}
+
+RadioIndex UdpTransport::get_radio_index(NodeId neighbor) const {
+  const auto position = std::ranges::lower_bound(neighbors_, neighbor);
+  if (!interfaces_ || position == neighbors_.end() || *position != neighbor) return 0;
+  return interfaces_->get_radio_index(position - neighbors_.begin());
 }
 
 void UdpTransport::set_confirmed(NodeId neighbor, bool is_confirmed) {
@@ -101,22 +133,36 @@ const SocketAddress* UdpTransport::find_address(NodeId neighbor) {
   return nullptr;
 }
 
-bool UdpTransport::can_extend_last_run(const SocketAddress* address, std::size_t datagram_size) const {
+bool UdpTransport::can_extend_last_run(const Run& next) const {
   if (runs_.empty() || !is_segmentation_supported_) return false;
   const Run& run = runs_.back();
-  return run.address == address && datagram_size <= run.segment_size && run.size_bytes % run.segment_size == 0 &&
-         run.size_bytes < kMaxSegmentCount * run.segment_size;
+  return run.address == next.address && run.interface == next.interface && next.segment_size <= run.segment_size &&
+         run.size_bytes % run.segment_size == 0 && run.size_bytes < kMaxSegmentCount * run.segment_size;
 }
 
-void UdpTransport::queue_datagram(NodeId neighbor, ByteView datagram) {
-  const std::size_t size = datagram.size();
-  RIDGELINE_CHECK(size > 0 && size <= kMaxFrameBytes);
-  const SocketAddress* const address = find_address(neighbor);
-  if (address == nullptr) return;
-  if (send_buffer_.size() + size > kSendBufferBytes || runs_.size() == kMaxRunCount) flush();
-  if (!can_extend_last_run(address, size))
-    runs_.push_back({address, send_buffer_.size(), 0, size, get_send_flags(neighbor)});
-  runs_.back().size_bytes += size;
+void UdpTransport::queue_datagram(MonotonicTime now, NodeId neighbor, ByteView datagram) {
+  RIDGELINE_CHECK(!datagram.empty() && datagram.size() <= kMaxFrameBytes);
+  Run run{.address = find_address(neighbor), .segment_size = datagram.size(), .send_flags = get_send_flags(neighbor)};
+  if (run.address == nullptr) return;
+  std::span<const NeighborInterfaces::InterfaceIndex> interfaces;
+  if (interfaces_) {
+    interfaces_->poll(now);
+    interfaces = interfaces_->list_interfaces(now, run.address - addresses_.data());
+  }
+  if (interfaces.empty()) return append_datagram(run, datagram);
+  // Skips the routes through another host. Linux has no such flag for IPv6.
+  run.send_flags |= MSG_DONTROUTE;
+  for (const NeighborInterfaces::InterfaceIndex interface : interfaces) {
+    run.interface = interface;
+    append_datagram(run, datagram);
+  }
+}
+
+void UdpTransport::append_datagram(Run run, ByteView datagram) {
+  if (send_buffer_.size() + datagram.size() > kSendBufferBytes || runs_.size() == kMaxRunCount) flush();
+  run.offset = send_buffer_.size();
+  if (!can_extend_last_run(run)) runs_.push_back(run);
+  runs_.back().size_bytes += datagram.size();
   send_buffer_.insert(send_buffer_.end(), datagram.begin(), datagram.end());
 }
 
@@ -129,11 +175,11 @@ void UdpTransport::flush() {
     header = slots[index].make_header(&send_buffer_[run.offset], run.size_bytes);
     header.msg_name = const_cast<sockaddr*>(run.address->data());
     header.msg_namelen = run.address->size();
+    header.msg_controllen = 0;
     if (run.size_bytes > run.segment_size) {
-      set_segment_size(header, run.segment_size);
-    } else {
-      header.msg_controllen = 0;
+      append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(run.segment_size));
     }
+    if (run.interface != 0) select_interface(header, local_address_, run.interface);
   }
   for (std::size_t index = 0; index < runs_.size();) {
     const Run& run = runs_[index];
@@ -169,12 +215,22 @@ bool UdpTransport::receive_packet(MonotonicTime now) {
   const Duration wall_time = read_wall_clock();
   PacketSlot slot;
   msghdr header = slot.make_header(receive_buffer_.get(), kMaxPacketBytes);
+  sockaddr_in6 source{};
+  if (interfaces_) {
+    header.msg_name = &source;
+    header.msg_namelen = sizeof(source);
+  }
   const ssize_t packet_size = ::recvmsg(socket_.get(), &header, 0);
   if (packet_size < 0) {
     arrival_time_ = now;
     return false;
   }
   ++received_packet_count_;
+  if (interfaces_) {
+    interfaces_->poll(now);
+    interfaces_->record_datagram(now, {reinterpret_cast<sockaddr*>(&source), header.msg_namelen},
+                                 get_arrival_interface(header));
+  }
   received_bytes_ = ByteView(receive_buffer_.get(), packet_size);
   received_segment_size_ = find_control_message<int>(header, SOL_UDP, UDP_GRO).value_or(kMaxPacketBytes);
   const auto timestamp = find_control_message<timeval>(header, SOL_SOCKET, SCM_TIMESTAMP);

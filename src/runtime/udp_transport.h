@@ -10,7 +10,7 @@
 #include "core/node.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/ip_radio.h"
-#include "runtime/socket_address.h"
+#include "runtime/neighbor_interfaces.h"
 
 namespace ridgeline {
 
@@ -26,6 +26,10 @@ class UdpTransport {
   UdpTransport(const SocketAddress& address, const AddressBook& neighbors);
 
   [[nodiscard]] bool was_address_missing() const { return was_address_missing_; }
+  // From now on, datagrams go straight to the interface of their neighbor. See NeighborInterfaces.
+  void bypass_routes();
+  // 0 without bypass_routes().
+  [[nodiscard]] RadioIndex get_radio_index(NodeId neighbor) const;
   void set_neighbors(const AddressBook& neighbors);
   [[nodiscard]] const std::vector<NodeId>& get_neighbors() const { return neighbors_; }
   // The kernel revalidates a neighbor's MAC address twice a minute, and holds all datagrams when its ARP probes are
@@ -33,7 +37,7 @@ class UdpTransport {
   void set_confirmed(NodeId neighbor, bool is_confirmed);
 
   // Counts and drops `datagram` if `neighbor` has no address. Requires at most kMaxFrameBytes.
-  void queue_datagram(NodeId neighbor, ByteView datagram);
+  void queue_datagram(MonotonicTime now, NodeId neighbor, ByteView datagram);
   void flush();
   // Sends a datagram of any size that UDP allows at once, ahead of those that are queued.
   void send_datagram(NodeId neighbor, ByteView datagram);
@@ -55,16 +59,22 @@ class UdpTransport {
     std::size_t size_bytes = 0;
     std::size_t segment_size = 0;
     int send_flags = 0;
+    // 0 if the routes decide.
+    NeighborInterfaces::InterfaceIndex interface = 0;
   };
 
   // Counts an unsendable datagram and returns null if `neighbor` has no address.
   const SocketAddress* find_address(NodeId neighbor);
   [[nodiscard]] int get_send_flags(NodeId neighbor) const;
-  [[nodiscard]] bool can_extend_last_run(const SocketAddress* address, std::size_t datagram_size) const;
+  // `run` has no bytes yet.
+  void append_datagram(Run run, ByteView datagram);
+  [[nodiscard]] bool can_extend_last_run(const Run& next) const;
   void count_send_error(std::size_t datagram_count);
   bool receive_packet(MonotonicTime now);
 
   FileDescriptor socket_;
+  SocketAddress local_address_;
+  std::optional<NeighborInterfaces> interfaces_;
   bool was_address_missing_ = false;
   // Sorted, with the addresses at the same indexes.
   std::vector<NodeId> neighbors_;

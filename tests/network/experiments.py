@@ -38,10 +38,15 @@ def provision_installation(directory: Path, rate_mbit_s: str | None) -> Installa
     return installation
 
 
+def wait_until_all_live(installation: Installation, is_live: bool = True) -> None:
+    wait_until(lambda: all(installation.get_camera(site).get("live") == is_live for site in CAMERAS),
+               f"live is {is_live} for all cameras")
+
+
 def start_nodes(installation: Installation) -> None:
     for site in SITES:
         installation.apply_action(site, "restart")
-    wait_until(lambda: all(installation.get_camera(site).get("live") for site in CAMERAS), "the cameras are live")
+    wait_until_all_live(installation)
 
 
 def measure_slow_radio(directory: Path, true_mbit_s: str, configured_mbit_s: str | None = None) -> dict[str, float]:
@@ -102,6 +107,57 @@ def measure_arp_loss(directory: Path) -> dict[str, Any]:
     wait_until(lambda: read_arp_entry(gateway_address).get("lladdr") == new_address,
                "the relay has learned the new MAC address")
     return {"states": sorted(states)}
+
+
+def measure_detour(directory: Path) -> dict[str, Any]:
+    """Host routes as babeld leaves them: through a host that has died, and a retracted one."""
+    installation = provision_installation(directory, None)
+    addresses = {site: installation.nodes[site]["address"].partition(":")[0] for site in ("G1", "R1")}
+    run_command("ip", "-netns", "R1", "route", "add", "unreachable", addresses["G1"])
+    for site in CAMERAS:
+        run_command("ip", "-netns", site, "route", "add", addresses["R1"], "via", "10.64.9.9", "dev", "radio", "onlink")
+    start_nodes(installation)
+    return {"route": installation.get_camera("C1")["route"]}
+
+
+def measure_second_radio(directory: Path, ip_version: str) -> dict[str, Any]:
+    """The cameras are on the relay's second radio, which has no host route, restarts, and is then replaced."""
+    installation = provision_installation(directory, None)
+    addresses = {site: installation.nodes[site]["address"].partition(":")[0] for site in ("G1", "R1", *CAMERAS)}
+    address_options = {site: f"{address}/12" for site, address in addresses.items()}
+    if ip_version == "6":
+        address_options = {site: f"2001:db8::{address}/64 nodad" for site, address in addresses.items()}
+        for path in installation.output_directory.glob("nodes/*/node.toml"):
+            path.write_text(re.sub(r"([0-9.]+):7400", r"[2001:db8::\1]:7400", path.read_text()))
+        for site, options in address_options.items():
+            run_command("ip", "-netns", site, "address", "add", *options.split(), "dev", "radio")
+    run_command("ip", "-batch", "-", input="link add sector up type bridge\n"
+                + "".join(f"link set {site}-radio master sector\n" for site in CAMERAS))
+
+    def start_radio() -> None:
+        run_command("ip", "-netns", "R1", "-batch", "-",
+                    input=f"link set radio1 up\naddress replace {address_options['R1']} dev radio1\n")
+
+    def create_radio() -> None:
+        run_command("ip", "link", "add", "R1-radio1", "up", "master", "sector", "type", "veth", "peer", "name",
+                    "radio1", "address", "02:00:00:00:00:02", "netns", "R1")
+        start_radio()
+
+    create_radio()
+    start_nodes(installation)
+    for command, restore_radio in ((["set", "radio1", "down"], start_radio), (["delete", "radio1"], create_radio)):
+        run_command("ip", "-netns", "R1", "link", *command)
+        wait_until_all_live(installation, is_live=False)
+        restore_radio()
+        wait_until_all_live(installation)
+
+    def count_sent_bytes() -> int:
+        link = json.loads(run_command("ip", "-json", "-statistics", "-netns", "R1", "link", "show", "radio1"))[0]
+        return int(link["stats64"]["tx"]["bytes"])
+
+    sent_bytes = count_sent_bytes()
+    time.sleep(2)
+    return {"sector_mbit_s": (count_sent_bytes() - sent_bytes) * 8 / 2e6}
 
 
 if __name__ == "__main__":

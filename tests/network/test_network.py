@@ -42,3 +42,13 @@ class NetworkTest(unittest.TestCase):
     def test_stale_mac_address_is_resolved_again(self) -> None:
         addresses = run_experiment("measure_stale_mac_address")
         self.assertEqual(addresses["actual"], addresses["expected"])
+
+    def test_datagrams_ignore_routes_through_other_hosts(self) -> None:
+        self.assertEqual(run_experiment("measure_detour")["route"], ["relay:0"])
+
+    def test_second_radio_needs_no_routes_and_survives_a_restart(self) -> None:
+        with ThreadPoolExecutor() as executor:
+            results = list(executor.map(lambda version: run_experiment("measure_second_radio", version), (4, 6)))
+        for result in results:
+            # The video for the gateway is not copied to the cameras' radio.
+            self.assertLess(result["sector_mbit_s"], 1)

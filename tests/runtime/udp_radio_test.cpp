@@ -36,6 +36,27 @@ TEST(UdpTransport, BindsAnAddressThatTheHostDoesNotHaveYet) {
   EXPECT_FALSE(UdpTransport(kAnyLoopbackPort, {}).was_address_missing());
 }
 
+TEST(NeighborInterfaces, GivesNeighborsThatAreHeardOnOneInterfaceOneRadioIndex) {
+  // Nothing is sent to these. Interface 1 is the loopback, and the other need not exist.
+  const std::vector addresses{*SocketAddress::parse("203.0.113.1:1"), *SocketAddress::parse("203.0.113.2:1"),
+                              *SocketAddress::parse("203.0.113.3:1")};
+  constexpr unsigned kSecondInterface = 1'000'000;
+  NeighborInterfaces interfaces(*SocketAddress::parse("203.0.113.7:1"));
+  interfaces.set_neighbors(addresses);
+  const auto list_radio_indices = [&] {
+    return std::array{interfaces.get_radio_index(0), interfaces.get_radio_index(1), interfaces.get_radio_index(2)};
+  };
+  interfaces.record_datagram(kStart, addresses[0], 1);
+  interfaces.record_datagram(kStart, addresses[1], kSecondInterface);
+  interfaces.record_datagram(kStart, addresses[2], 1);
+  // A neighbor that both radios hear stays on the first, also across a reload.
+  interfaces.set_neighbors(addresses);
+  interfaces.record_datagram(kStart + 10ms, addresses[2], kSecondInterface);
+  EXPECT_EQ(list_radio_indices(), (std::array<RadioIndex, 3>{0, 1, 0}));
+  interfaces.record_datagram(kStart + 5s, addresses[2], kSecondInterface);
+  EXPECT_EQ(list_radio_indices(), (std::array<RadioIndex, 3>{0, 1, 1}));
+}
+
 class UdpTest : public testing::Test {
  protected:
   bool receive_frames(UdpRadioDevice& radio, std::size_t frame_count, MonotonicTime now = kStart) {
@@ -91,7 +112,7 @@ TEST_F(UdpTest, CountsFramesForUnknownNeighborAndKernelDrops) {
   sender.get_radio().send(kStart, {Role::kRelay, 9}, Bytes(1));
   EXPECT_EQ(get_metric(sending_transport, "frames_unsendable_total"), 1);
   EXPECT_EQ(get_metric(receiving_transport, "frames_dropped_kernel_total"), 0);
-  EXPECT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kReceiverId, Bytes(kMaxFrameBytes)); },
+  EXPECT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kStart, kReceiverId, Bytes(kMaxFrameBytes)); },
                            [&] { return get_metric(receiving_transport, "frames_dropped_kernel_total") > 0; }));
 }
 
@@ -237,7 +258,7 @@ TEST_F(EmulatedRadioTest, IsolationOfEitherEndDropsFramesAndLatenessIsCounted) {
 
 TEST_F(EmulatedRadioTest, PauseFaultIsNotCountedAgainstTheHost) {
   send_frame(1s, 1);
-  ASSERT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kReceiverId, Bytes(kMaxFrameBytes, 0xFF)); },
+  ASSERT_TRUE(repeat_until([&] { sending_transport.queue_datagram(kStart, kReceiverId, Bytes(kMaxFrameBytes, 0xFF)); },
                            [&] { return get_metric(receiving_transport, UdpTransport::kKernelDropMetric) > 0; }));
   control.get_slots()[1].resume_time = 5s;
   ASSERT_TRUE(receive_frames(emulated_receiver, 1, to_receiver_time(5001ms)));
