@@ -678,6 +678,7 @@ components:
                  login_rejected, source_late, null]
         reduced_quality_cause: {type: string, nullable: true, description: Why only the substream arrives; as stall_cause.}
         has_substream: {type: boolean}
+        age_unverified: {type: boolean, description: 'The video source states no clock, so the picture may be older than its age says.'}
         last_picture: {type: string, format: date-time, nullable: true}
         last_picture_age_ms: {type: number, nullable: true}
         gateway: {type: integer, nullable: true, description: The gateway that the camera last sent to.}

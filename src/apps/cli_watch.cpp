@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "apps/age_monitor.h"
 #include "apps/cli_gateway.h"
 #include "client/gap_filter.h"
 #include "client/overload_policy.h"
@@ -126,7 +127,7 @@ class Watcher final : public ViewerClient::Listener {
     }
   }
 
-  void report_cameras(MonotonicTime now, std::optional<GatewayId> gateway) {
+  void report_cameras(MonotonicTime now, std::optional<GatewayId> gateway, const AgeMonitor& ages) {
     for (auto& [id, camera] : cameras_) {
       const double bitrate_kbit_s =
           static_cast<double>(std::exchange(camera.received_bytes, 0)) * 8e-3 / to_seconds(kReportInterval);
@@ -144,10 +145,12 @@ class Watcher final : public ViewerClient::Listener {
                    {"stream", camera.stream == StreamKind::kMain ? "main" : "substream"},
                    {"bitrate_kbit_s", std::lround(bitrate_kbit_s)},
                    {"max_latency_ms", latency_ms},
-                   {"picture_age_ms", age ? nlohmann::ordered_json(to_milliseconds(*age)) : nullptr}},
-                  fmt::format("camera {}: {}{}, {:.0f} kbit/s, {}", id, state,
+                   {"picture_age_ms", age ? nlohmann::ordered_json(to_milliseconds(*age)) : nullptr},
+                   {"age_unverified", ages.is_age_unverified(id)}},
+                  fmt::format("camera {}: {}{}, {:.0f} kbit/s, {}{}", id, state,
                               is_reduced ? describe_reduction(reduction_cause) : "", bitrate_kbit_s,
-                              age ? fmt::format("picture {:.2f} s old", to_seconds(*age)) : "no picture yet"));
+                              age ? fmt::format("picture {:.2f} s old", to_seconds(*age)) : "no picture yet",
+                              ages.is_age_unverified(id) ? ", age unverified" : ""));
     }
   }
 
@@ -226,14 +229,15 @@ class Watcher final : public ViewerClient::Listener {
   std::map<CameraId, CameraState> cameras_;
 };
 
-Task<> report_periodically(RemoteClient& host, Watcher& watcher, Duration duration) {
+Task<> report_periodically(RemoteClient& host, Watcher& watcher, AgeMonitor& ages, Duration duration) {
   const ClientHost::Action report = [&](ViewerClient& client, MonotonicTime now) {
-    watcher.report_cameras(now, client.get_active_gateway());
+    watcher.report_cameras(now, client.get_active_gateway(), ages);
   };
   asio::steady_timer timer(host.get_executor());
   const ClientHost::Action play = [&](ViewerClient& client, MonotonicTime now) {
     watcher.update_subscriptions(now, client);
     watcher.play_due_frames(now);
+    if (const std::optional<GatewayId> gateway = client.get_active_gateway()) ages.poll(now, *gateway);
   };
   host.use_client(play);
   for (Duration elapsed{}; duration == Duration::zero() || elapsed < duration; elapsed += kReportInterval) {
@@ -251,11 +255,14 @@ int watch_cameras(const WatchOptions& options) {
   if (options.writes_video && ::isatty(STDOUT_FILENO) != 0) {
     throw ConfigError("--video writes MPEG-TS to standard output; pipe it to a player, as in `| vlc -`");
   }
-  RemoteClient host(options.gateway.resolve_endpoints());
+  const Endpoints endpoints = options.gateway.resolve_endpoints();
+  RemoteClient host(endpoints);
   Watcher watcher(options, host);
+  AgeMonitor ages(endpoints, options.cameras.size() == 1 ? std::optional(host.resolve_camera(options.cameras.front()))
+                                                         : std::nullopt);
   host.start(watcher);
   try {
-    host.run_task(report_periodically(host, watcher, from_seconds(options.duration_s)));
+    host.run_task(report_periodically(host, watcher, ages, from_seconds(options.duration_s)));
   } catch (const std::system_error& error) {
     // Closing the player is the usual way to stop.
     if (error.code() != std::errc::broken_pipe) throw;

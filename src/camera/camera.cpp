@@ -168,7 +168,9 @@ class Camera final : public Node {
             .has_substream = has_substream(now),
             .frame_interval = builder.get_frame_interval(),
             .info = get_node_info_(),
-            .archive_query = store_.get_archive_query()};
+            .archive_query = store_.get_archive_query(),
+            .is_age_unverified = main_stream_.capture.is_age_unverified() ||
+                                 (has_substream(now) && substream_->capture.is_age_unverified())};
   }
 
   Uplink uplink_;

@@ -218,8 +218,9 @@ void ClockHistory::add_boot(BootId boot_id, MonotonicTime start_time, UtcTime wa
   if (boots.size() > kMaxBootCount) remove_boot(boots, 1);
 }
 
-void ClockHistory::resolve_dates(const UtcSample& sample, bool was_wall_clock_right) {
-  for (const DateMapping& mapping : DateResolver(*this, sample, was_wall_clock_right).list_mappings()) {
+void ClockHistory::resolve_dates(const UtcSample& sample, bool was_wall_clock_right, bool is_imprecise) {
+  for (DateMapping& mapping : DateResolver(*this, sample, was_wall_clock_right).list_mappings()) {
+    if (is_imprecise) mapping.exact_distance = 0s;
     std::erase_if(mappings, [&](const DateMapping& other) {
       return other.boot_id == mapping.boot_id && other.begin_time == mapping.begin_time;
     });

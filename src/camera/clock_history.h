@@ -71,8 +71,9 @@ struct ClockHistory {
   void add_boot(BootId boot_id, MonotonicTime start_time, UtcTime wall_clock,
                 const std::optional<BlockHeader>& newest_block, bool may_share_host_boot);
   // Maps the footage since the last confirmed sample of an earlier boot, given a `sample` of the running boot.
-  // `was_wall_clock_right` refers to the running boot's start.
-  void resolve_dates(const UtcSample& sample, bool was_wall_clock_right);
+  // `was_wall_clock_right` refers to the running boot's start. All dates from a sample that `is_imprecise` are
+  // estimates.
+  void resolve_dates(const UtcSample& sample, bool was_wall_clock_right, bool is_imprecise = false);
   // For a spool without blocks of earlier boots or mappings. Keeps the last confirmed sample.
   void remove_mappings();
 };

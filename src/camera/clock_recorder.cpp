@@ -47,13 +47,13 @@ ClockRecorder::ClockRecorder(const NodeContext& context, const std::string& host
   history_.add_boot(context.boot_id, context.boot_time, boot_wall_clock_, newest_block, may_share_host_boot);
 }
 
-void ClockRecorder::add_sample(MonotonicTime now, UtcTime utc, bool is_confirmed, bool is_final) {
+void ClockRecorder::add_sample(MonotonicTime now, UtcTime utc, bool is_confirmed, bool is_final, bool is_imprecise) {
   const UtcSample sample{now, utc, is_confirmed && is_final};
   const std::optional<UtcSample> previous = history_.boots.back().sample;
   const bool is_first_confirmed = sample.is_confirmed && !(previous && previous->is_confirmed);
   if ((is_final && !std::exchange(has_final_sample_, true)) || is_first_confirmed) {
     const Duration wall_clock_error = boot_wall_clock_ + (now - context_.boot_time) - utc;
-    history_.resolve_dates(sample, std::chrono::abs(wall_clock_error) < kMaxWallClockError);
+    history_.resolve_dates(sample, std::chrono::abs(wall_clock_error) < kMaxWallClockError, is_imprecise);
     request_write();
   }
   const bool has_stepped = !previous || std::chrono::abs(compute_offset_change(*previous, sample)) >= kMinClockStep;

@@ -12,8 +12,9 @@ class ClockRecorder {
   ClockRecorder(const NodeContext& context, const std::string& host_boot_id,
                 const std::optional<BlockHeader>& newest_block);
 
-  // `is_final` is true from the first sample on with which footage may be archived.
-  void add_sample(MonotonicTime now, UtcTime utc, bool is_confirmed, bool is_final);
+  // `is_final` is true from the first sample on with which footage may be archived. If `is_imprecise`, `utc` may
+  // be off by over 1 s.
+  void add_sample(MonotonicTime now, UtcTime utc, bool is_confirmed, bool is_final, bool is_imprecise = false);
   // Dates the footage between two samples of this boot, of which `end` may be off by `max_error`, and marks the part
   // that may be off by over 1 s. Requires `max_error` to exceed that.
   void add_imprecise_outage(const UtcSample& begin, const UtcSample& end, Duration max_error);

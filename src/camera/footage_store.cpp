@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "wire/block_header.h"
 #include "wire/epoch.h"
 
 namespace ridgeline {
@@ -44,7 +45,10 @@ FootageStore::FootageStore(const NodeContext& context, const CameraConfig& confi
              context.run_in_background),
       provisional_offset_(compute_provisional_offset(context, spool_.find_pending_end_time())),
       clock_recorder_(context, config.host_boot_id, spool_.find_newest_header()) {
-  spool_.set_date_mapper(std::bind_front(&ClockRecorder::map_date, &clock_recorder_));
+  spool_.set_date_mapper([this](BlockHeader& header, bool was_pending) {
+    clock_recorder_.map_date(header, was_pending);
+    if (was_pending && !utc_anchor_.is_confirmed()) mark_date_as_estimated(header);
+  });
 }
 
 void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback) {
@@ -106,6 +110,9 @@ void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const Feed
     return;
   }
   const Duration max_error = is_refined ? utc_anchor_.limit_error(now, time.utc, time.uncertainty).value_or(0us) : 0us;
+  offset_bounds_.add_sample(now, time);
+  const bool is_imprecise = offset_bounds_.compute_max_error(now, utc_anchor_.convert(now)) > UtcAnchor::kMaxDateError;
+  is_time_estimated_ = is_final && (is_imprecise || !utc_anchor_.is_confirmed());
   const Duration step = utc_anchor_.convert(now) - previous_utc;
   if (has_final_time_ && std::chrono::abs(step) >= kMinHoleDuration) {
     if (!was_confirmed) {
@@ -120,7 +127,8 @@ void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const Feed
                                          {now, utc_anchor_.convert(now)}, max_error);
     mapping_end_.reset();
   }
-  if (!is_weaker) clock_recorder_.add_sample(now, utc_anchor_.convert(now), utc_anchor_.is_confirmed(), is_final);
+  if (!is_weaker)
+    clock_recorder_.add_sample(now, utc_anchor_.convert(now), utc_anchor_.is_confirmed(), is_final, is_imprecise);
   if (utc_anchor_.is_confirmed() && !was_confirmed) mapping_end_.reset();
   feedback_time_ = now;
   feedback_sequence_ = end_sequence_;
@@ -129,6 +137,11 @@ void FootageStore::update_dates(MonotonicTime now, GatewayId gateway, const Feed
 bool FootageStore::are_dates_provisional(MonotonicTime now) const {
   return !has_final_time_ || time_refiner_.is_waiting(now) ||
          (now - feedback_time_ > UtcAnchor::kMinOutage && now - outage_time_ < kMaxFeedbackWait);
+}
+
+// The mark of an estimated date takes the fields in which a live block lists the skipped ones before it.
+bool FootageStore::needs_backfill(MonotonicTime now, const BlockHeader& header) const {
+  return are_dates_provisional(now) || (is_open_block_estimated_ && !has_estimated_date(header));
 }
 
 // If the disk is new or old, and the gateway has lost its records, only the wall clocks can order this boot.
@@ -148,10 +161,14 @@ UtcTime FootageStore::get_provisional_time(MonotonicTime time) const {
   return UtcTime{time.time_since_epoch() + provisional_offset_};
 }
 
-void FootageStore::label_header(BlockHeader& header) {
+void FootageStore::label_header(BlockHeader& header, bool is_capture_time_estimated) {
   header.camera = context_.id.index;
   header.boot_id = context_.boot_id;
   header.id.epoch = get_epoch();
+  if (header.stream == StreamKind::kMain) {
+    is_open_block_estimated_ = is_capture_time_estimated || is_time_estimated_;
+    if (is_open_block_estimated_) mark_date_as_estimated(header);
+  }
   if (header.id.epoch == 0) {
     header.capture_utc = get_provisional_time(header.capture_time);
     return;
@@ -174,7 +191,7 @@ void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) 
   Observer& observer = *context_.observer;
   if (!is_open_block_final_) {
     const BlockId live_id = header.id;
-    label_header(header);
+    label_header(header, is_open_block_estimated_);
     // Viewers may have got it under another ID than the archive will.
     const bool is_renumbered = live_id.epoch != 0 && (!has_final_time_ || live_id != header.id);
     if (!has_final_time_ || is_renumbered) observer.on_captured_without_epoch(block);
@@ -192,6 +209,7 @@ void FootageStore::add_block(MonotonicTime now, Block block, bool is_sent_live) 
     header.id.epoch = 0;
     header.capture_utc = get_provisional_time(header.capture_time);
   }
+  if (is_open_block_estimated_) mark_date_as_estimated(header);
   spool_.add(block, is_sent_live || !has_final_time_ ? now + kSaveTimeout : now);
 }
 

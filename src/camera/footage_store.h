@@ -3,6 +3,7 @@
 #include "camera/backfill_sender.h"
 #include "camera/camera.h"
 #include "camera/clock_recorder.h"
+#include "camera/offset_bounds.h"
 #include "camera/pending_verifier.h"
 #include "camera/spool.h"
 #include "camera/time_refiner.h"
@@ -20,13 +21,15 @@ class FootageStore {
 
   void handle_feedback(MonotonicTime now, GatewayId gateway, const FeedbackMessage& feedback);
   // Sets the fields that name the camera and its boot, the epoch and the date. Requires the stream and the sequence
-  // number.
-  void label_header(BlockHeader& header);
+  // number. Marks an estimated date, as with `is_capture_time_estimated`, in a header without skipped blocks.
+  void label_header(BlockHeader& header, bool is_capture_time_estimated = false);
   // Gives a copy of a pending block of the main stream the epoch and date under which viewers get it. Requires an
   // epoch.
   void label_pending_block(Block& block) const;
   // Whether the next feedback may still correct the dates, so that no block may be archived with them.
   [[nodiscard]] bool are_dates_provisional(MonotonicTime now) const;
+  // Whether the open block, whose live header is `header`, must reach the archive only by backfill.
+  [[nodiscard]] bool needs_backfill(MonotonicTime now, const BlockHeader& header) const;
   // Reports the block as captured. It gets the final epoch and date, or becomes pending, if it was labeled without
   // them.
   void add_block(MonotonicTime now, Block block, bool is_sent_live);
@@ -67,6 +70,10 @@ class FootageStore {
   BackfillSender backfill_{spool_, uplink_};
   Duration provisional_offset_;
   UtcAnchor utc_anchor_;
+  OffsetBounds offset_bounds_;
+  // No majority has confirmed the time of utc_anchor_, or the exchanges leave an error of over 1 s possible.
+  bool is_time_estimated_ = false;
+  bool is_open_block_estimated_ = false;
   ClockRecorder clock_recorder_;
   // No block from here on needs the date mappings of clock_recorder_.
   std::optional<BlockId> mapping_end_;

@@ -90,7 +90,7 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
     ++skipped_counts_[first_frame.damage_cause];
   }
   header.id.sequence = sequence_;
-  store_.label_header(header);
+  store_.label_header(header, first_frame.is_date_estimated);
   std::uint64_t largest_count = 0;
   for (const auto& [cause, count] : skipped_counts_) {
     header.skipped_count = static_cast<std::uint16_t>(std::min<std::uint64_t>(header.skipped_count + count, 0xFFFF));
@@ -112,7 +112,7 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
   LiveSender::Opening opening{.header = header,
                               .estimated_media_size = builder.estimate_final_size(),
                               .close_time = builder.get_planned_close_time(),
-                              .has_provisional_date = store_.are_dates_provisional(now),
+                              .has_provisional_date = store_.needs_backfill(now, header),
                               .is_demoted = admission_ == Admission::kSendDemoted};
   if (is_refresh_admitted()) opening.stale_picture_age = header.capture_time - sender.get_picture_time();
   sender.open_block(now, opening);

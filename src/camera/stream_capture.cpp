@@ -42,6 +42,7 @@ void StreamCapture::add_frame(MonotonicTime now, const CapturedFrame& frame) {
   if (listener_.handle_frame(now, frame) || builder_.must_close_before(frame)) close_block(now);
   end_time_ = frame.capture_time + frame.duration;
   due_time_ = now + frame.duration;
+  is_age_unverified_ = frame.is_age_unverified;
   const bool opens_block = !builder_.is_open();
   const ByteView record = builder_.add_frame(now, frame, listener_.needs_own_block(frame) ? 0us : kBlockDuration);
   if (opens_block) listener_.open_block(now, builder_.get_header(), frame);

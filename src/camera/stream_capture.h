@@ -34,6 +34,8 @@ class StreamCapture {
   void close_block(MonotonicTime now);
 
   [[nodiscard]] const BlockBuilder& get_builder() const { return builder_; }
+  // Of the newest frame.
+  [[nodiscard]] bool is_age_unverified() const { return is_age_unverified_; }
   // Where the newest frame ends, or the boot time.
   [[nodiscard]] MonotonicTime get_end_time() const { return end_time_; }
   // Empty while the source delivers frames that are recent enough for their blocks to be live.
@@ -52,6 +54,7 @@ class StreamCapture {
   MonotonicTime end_time_;
   // When the next frame is expected to arrive.
   MonotonicTime due_time_;
+  bool is_age_unverified_ = false;
 };
 
 }  // namespace ridgeline

@@ -153,7 +153,8 @@ std::optional<SteeringConfig> read_steering(const TomlTable& root) {
        .pan_range_deg = find_range("pan_range_deg", kMaxPanDeg).value_or(PtzCalibration{}.pan_range_deg),
        .tilt_range_deg = table.require("tilt_range_deg", find_range("tilt_range_deg", kMaxTiltDeg)),
        .field_of_view_deg = get_number("field_of_view_deg", 1, kMaxSteerableFieldDeg),
-       .optical_zoom = get_number("optical_zoom", 1, kMaxOpticalZoom)}};
+       .optical_zoom = get_number("optical_zoom", 1, kMaxOpticalZoom)},
+      table.find_string("onvif_profile").value_or("")};
 }
 
 void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {

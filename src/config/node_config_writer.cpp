@@ -52,12 +52,14 @@ void add_wired(const WiredConfig& wired, ConfigFiles& files) {
 
 toml::table make_steering_table(const SteeringConfig& steering) {
   const PtzCalibration& calibration = steering.calibration;
-  return toml::table{{"onvif_url", steering.onvif_url},
-                     {"bearing_deg", calibration.bearing_deg},
-                     {"pan_range_deg", toml::array{calibration.pan_range_deg[0], calibration.pan_range_deg[1]}},
-                     {"tilt_range_deg", toml::array{calibration.tilt_range_deg[0], calibration.tilt_range_deg[1]}},
-                     {"field_of_view_deg", calibration.field_of_view_deg},
-                     {"optical_zoom", calibration.optical_zoom}};
+  toml::table table{{"onvif_url", steering.onvif_url},
+                    {"bearing_deg", calibration.bearing_deg},
+                    {"pan_range_deg", toml::array{calibration.pan_range_deg[0], calibration.pan_range_deg[1]}},
+                    {"tilt_range_deg", toml::array{calibration.tilt_range_deg[0], calibration.tilt_range_deg[1]}},
+                    {"field_of_view_deg", calibration.field_of_view_deg},
+                    {"optical_zoom", calibration.optical_zoom}};
+  if (!steering.onvif_profile.empty()) table.insert("onvif_profile", steering.onvif_profile);
+  return table;
 }
 
 void add_camera(const NodeConfig& config, ConfigFiles& files) {

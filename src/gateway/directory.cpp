@@ -338,6 +338,7 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
     snapshot.unsaved_bytes = status.unsaved_bytes;
     snapshot.lost_block_count = status.lost_block_count;
     snapshot.has_substream = status.has_substream;
+    snapshot.is_age_unverified = status.is_age_unverified;
     snapshot.info = status.info;
   }
   return snapshot;

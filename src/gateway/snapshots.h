@@ -29,6 +29,7 @@ struct CameraSnapshot {
   std::uint64_t unsaved_bytes = 0;
   std::uint64_t lost_block_count = 0;
   bool has_substream = false;
+  bool is_age_unverified = false;
   // Subscriptions on this gateway that count as demand.
   int viewer_count = 0;
   // Has demand on any gateway, or is pinned.

@@ -32,7 +32,12 @@ class LinkHealth {
     unanswered_count_ = answered_count_ = 0;
     probe_link_times_.clear();
     test_time_ = now + kTestInterval;
+    ++failed_test_count_;
     return true;
+  }
+  // Call after a failed test. True once, when the link has lost data and every test since, and yet has stayed up.
+  [[nodiscard]] bool is_size_limit_proven() const {
+    return failed_test_count_ == kMinFailedTestCount && loss_run_.ack_count == kMinRunAckCount;
   }
   // `answer_time` is when the ack would arrive without any queue or jitter.
   void record_test_probe(std::uint64_t link_time, MonotonicTime answer_time) {
@@ -58,6 +63,8 @@ class LinkHealth {
   // With 40% loss in each direction, 80% of the tests pass. With 95% loss of long frames, 0.02% do.
   static constexpr int kRequiredAnswerCount = 8;
   static constexpr int kMaxUnansweredCount = 8;
+  // Outlasts a fade, and the time in which the link to a dead neighbor goes down.
+  static constexpr int kMinFailedTestCount = 3;
   static constexpr Duration kAnswerTolerance = 100ms;
   static constexpr Duration kTestInterval = 2s;
 
@@ -84,6 +91,7 @@ class LinkHealth {
   // The present test's answers, and its probes since the last of them.
   int answered_count_ = 0;
   int unanswered_count_ = 0;
+  int failed_test_count_ = 0;
 };
 
 }  // namespace ridgeline

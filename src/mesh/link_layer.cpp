@@ -349,7 +349,13 @@ void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
 void LinkLayer::continue_test(MonotonicTime now, Neighbor& neighbor) {
   LinkSender& sender = neighbor.sender;
   // Short probes take the link down if the neighbor is gone, which ends the tests.
-  if (sender.get_health().end_failed_test(now)) return sender.request_probe(now);
+  if (sender.get_health().end_failed_test(now)) {
+    if (sender.get_health().is_size_limit_proven() && log_warning_) {
+      log_warning_("the link to " + to_string(neighbor.id) +
+                   " carries short frames but loses long frames; check that its radios and hosts have an MTU of 1500");
+    }
+    return sender.request_probe(now);
+  }
   ++counters_.probes;
   const Pacer::Prediction prediction = send_frame(
       now, neighbor.id, ProbeFrame{.request = sender.make_probe_request(), .position = position_, .is_padded = true});

@@ -12,8 +12,8 @@ inline constexpr std::size_t kBlockHeaderBytes = 46;
 void write_block_header(ByteWriter& writer, const BlockHeader& header);
 BlockHeader read_block_header(ByteReader& reader);
 
-// A backfilled block whose date may be off by over 1 s. The mark replaces skipped_count and skipped_cause, which only
-// live blocks need, with a cause that no camera has. So every version stores it and passes it on.
+// A block whose date may be off by over 1 s. The mark replaces skipped_count and skipped_cause, which only a live block
+// after skipped ones needs, with a cause that no camera has. So every version stores it and passes it on.
 inline void mark_date_as_estimated(BlockHeader& header) {
   header.skipped_count = 0;
   header.skipped_cause = GapCause::kSlowConnection;

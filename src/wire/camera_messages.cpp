@@ -97,7 +97,7 @@ Bytes encode_status(const StatusMessage& status) {
   Bytes plaintext;
   ByteWriter writer(plaintext);
   writer.write(pack_flags(status.has_epoch, status.is_primary, status.is_watched, status.pause_cause.has_value(),
-                          status.echo.has_value(), status.is_pinned, status.has_substream));
+                          status.echo.has_value(), status.is_pinned, status.has_substream, status.is_age_unverified));
   writer.write(status.next_block.to_number());
   writer.write(std::lround(std::clamp(status.symbol_loss, 0.0, 1.0) * 255), 1);
   writer.write(std::min<std::int64_t>(status.gop_duration / 10ms, 0xFFFF), 2);
@@ -133,6 +133,7 @@ std::optional<StatusMessage> decode_status(ByteView plaintext) {
                        .has_substream = test_flag(flags, 6),
                        .frame_interval = reader.read<std::uint16_t>() * 1ms};
   status.info = read_node_info(reader);
+  status.is_age_unverified = test_flag(flags, 7);
   if (test_flag(flags, 3)) status.pause_cause = reader.read_enum(kLastGapCause);
   if (test_flag(flags, 4)) {
     status.echo = {reader.read<BootId>(), reader.read_time<MonotonicTime>(), reader.read_time<MonotonicTime>()};

@@ -76,6 +76,8 @@ struct StatusMessage {
   NodeInfo info;
   // Asks for the first archived block of this camera from this ID on.
   std::optional<BlockId> archive_query;
+  // Of either stream. See CapturedFrame.
+  bool is_age_unverified = false;
 };
 
 Bytes encode_status(const StatusMessage& status);

@@ -12,7 +12,6 @@
 #include "media/frame_record.h"
 #include "mesh/fake_radio.h"
 #include "mesh/relay.h"
-#include "support/known_bug.h"
 #include "testbed/simulator/simulated_file_system.h"
 #include "wire/block_header.h"
 #include "wire/byte_mutations.h"
@@ -670,13 +669,37 @@ TEST_F(OutageEndTest, MarksOfAnOutageSurviveARestart) {
   EXPECT_EQ(counts.estimated, counts.total);
 }
 
-// A block that is archived live cannot be marked.
-TEST_F(OutageEndTest, MisdatesLaterFootageIfEachWayTakesOverASecond) {
+TEST_F(OutageEndTest, MarksLaterFootageWhileEachWayTakesOverASecond) {
   run_outage(1100ms);
   run_on_slow_route(40s, 1200ms);
   const DateCounts counts = count_dates({time - 20s, time});
   ASSERT_GT(counts.total, 0);
-  EXPECT_KNOWN_BUG(283, counts.misdated == 0);
+  EXPECT_EQ(counts.misdated, 0);
+  run_on_slow_route(90s, 0s);
+  const DateCounts later_counts = count_dates({time - 20s, time});
+  EXPECT_GT(later_counts.total, 0);
+  EXPECT_EQ(later_counts.estimated + later_counts.misdated, 0);
+}
+
+TEST_F(OutageEndTest, MarksTheFootageOfAnUnconfirmedTimeWithoutSendingItTwice) {
+  run_network(kCameraKey, 0);
+  receiver->set_clock_confirmed(false);
+  wall_clocks[2].error = 1h;
+  boot_camera();
+  const MonotonicTime boot_time = time;
+  run_for(5s, 1);
+  run_for(15s);
+  provisional_block_count = 0;
+  run_for(5s);
+  EXPECT_EQ(provisional_block_count, 0);
+  const Period unconfirmed_period{boot_time, time};
+  wall_clocks[2].error = 0s;
+  receiver->set_clock_confirmed(true);
+  run_for(20s);
+  const DateCounts counts = count_dates(unconfirmed_period);
+  EXPECT_GT(counts.estimated, 40);
+  EXPECT_EQ(counts.misdated, 0);
+  EXPECT_EQ(count_dates({time - 10s, time}).estimated, 0);
 }
 
 TEST_F(RadioPathTest, DriftOfABootThatEndsInALongOutageIsCorrectedByTheNextBoot) {

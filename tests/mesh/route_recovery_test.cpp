@@ -147,6 +147,22 @@ TEST_F(RouteRecoveryTest, ASoleLinkThatLosesLongFramesStillCarriesShortOnes) {
   EXPECT_EQ(list_deliveries(PacketKind::kStatus).size(), 1U);
 }
 
+TEST_F(RouteRecoveryTest, ALinkThatLosesLongFramesIsLoggedOnceAndADeadOneIsNot) {
+  add_node(kGateway, {});
+  add_camera(kCamera, kGateway);
+  for (const std::size_t max_size_bytes : {0, 300}) {
+    EXPECT_TRUE(warnings.empty());
+    is_frame_lost = nullptr;
+    stream_video(10s);
+    is_frame_lost = [=](NodeId /*sender*/, NodeId /*receiver*/, const Bytes& frame) {
+      return frame.size() > max_size_bytes;
+    };
+    stream_video(30s);
+  }
+  ASSERT_EQ(warnings.size(), 1U);
+  EXPECT_TRUE(warnings[0].starts_with("the link to gateway:0 carries short frames but loses long")) << warnings[0];
+}
+
 TEST_F(RouteRecoveryTest, FeedbackPassesALinkThatWorksOnlyTowardTheGateway) {
   // Relay 3 is the common neighbor of relays 1 and 2. By position, relay 0 seems to be a better one.
   const std::array<Position, 4> relay_positions{{{0, 2700}, {0, 3000}, {0, 4200}, {2700, 3600}}};

@@ -42,7 +42,8 @@ class TestMesh {
   // Replaces any earlier boot of `id`.
   void boot_node(NodeId id, const MeshConfig& config) {
     Station& station = stations[id] = {config, std::make_unique<FakeRadio>(), nullptr, now};
-    const NodeContext context{id, BootId{++boot_count_}, now, station.radio.get()};
+    NodeContext context{id, BootId{++boot_count_}, now, station.radio.get()};
+    context.log_warning = [this](std::string_view message) { warnings.emplace_back(message); };
     const auto handle_packet = [&station](MonotonicTime time, const DataFrame& frame) {
       station.deliveries.push_back({time, frame.header, {frame.payload.begin(), frame.payload.end()}});
     };
@@ -119,6 +120,7 @@ class TestMesh {
   // The queues of links that have a radio of their own.
   std::map<Link, FakeRadio> link_radios;
   std::function<bool(NodeId sender, NodeId receiver, const Bytes& frame)> is_frame_lost;
+  std::vector<std::string> warnings;
   std::function<Duration()> draw_extra_delay;
   // Sees each frame that will reach a socket.
   std::function<void(NodeId sender, NodeId receiver, const Bytes& frame)> frame_observer;

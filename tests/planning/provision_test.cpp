@@ -767,15 +767,16 @@ TEST_F(ProvisionTest, LimitsARadioOnlyIfItHasARate) {
 
 TEST_F(ProvisionTest, ASteerableCameraNeedsItsWholeCalibration) {
   const std::string sites =
-      "id,role,lat,lon,ONVIF URL,bearing,fov,Optical zoom,tilt_start,tilt_end,pan_start,pan_end\n"
+      "id,role,lat,lon,ONVIF URL,bearing,fov,Optical zoom,tilt_start,tilt_end,pan_start,pan_end,ONVIF profile\n"
       "g,gateway,0,0\nc0,camera,0,0\nc1,camera,0,0,http://192.0.2.1/onvif/device_service,";
-  provision_sites(sites + "215,62,32,20,-90,0,350");
+  provision_sites(sites + "215,62,32,20,-90,0,350,Profile_201");
   EXPECT_FALSE(load_node("camera-0").steering);
   for (const MapSite& site : load_node("gateway-0").http.directory.sites) {
     EXPECT_EQ(site.is_steerable, (site.id == NodeId{Role::kCamera, 1})) << site.name;
   }
   const SteeringConfig steering = load_node("camera-1").steering.value();
   EXPECT_EQ(steering.onvif_url, "http://192.0.2.1/onvif/device_service");
+  EXPECT_EQ(steering.onvif_profile, "Profile_201");
   const Pose pose = steering.calibration.compute_pose({1, 1, 1});
   EXPECT_EQ(pose.bearing_deg, 205);
   EXPECT_EQ(pose.tilt_deg, -90);

@@ -5,7 +5,6 @@
 
 #include "core/key.h"
 #include "scenarios/scenario_run.h"
-#include "support/known_bug.h"
 #include "testbed/analysis/history.h"
 
 namespace {
@@ -178,24 +177,25 @@ std::string make_tied_clocks(int downtime_s) {
 }
 
 // `check` exempts dates in a tie.
-int count_misdated_blocks(const ScenarioRun& run) {
+int count_misdated_blocks(const ScenarioRun& run, bool counts_estimates = true) {
   const analysis::History history = analysis::read_history(run.get_directory());
   int misdated_count = 0;
   for (const auto& [id, camera] : history.cameras) {
     for (const analysis::BlockHistory& block : camera.main.captured) {
       for (const analysis::ReadBack& read_back : block.read_backs) {
         const Duration error = read_back.date.value() - history.origin_date.value() - block.capture.time;
-        misdated_count += std::chrono::abs(error) > 1s ? 1 : 0;
+        misdated_count += std::chrono::abs(error) > 1s && (counts_estimates || !read_back.has_estimated_date) ? 1 : 0;
       }
     }
   }
   return misdated_count;
 }
 
-TEST(ClockSteps, OfBothGatewaysMisfileFootageIfAnArchiveNodeIsDownForLong) {
+TEST(ClockSteps, OfBothGatewaysGiveEstimatedDatesIfAnArchiveNodeIsDownForLong) {
   const ScenarioRun run(make_tied_clocks(70), {"duration_s=75", "drain_s=30", "topology.camera_count=2"});
   ASSERT_GE(run.get_figure("/saved_ratio"), 0.95);
-  EXPECT_KNOWN_BUG(315, count_misdated_blocks(run) == 0);
+  EXPECT_GT(count_misdated_blocks(run), 100);
+  EXPECT_EQ(count_misdated_blocks(run, /*counts_estimates=*/false), 0);
 }
 
 TEST(ClockSteps, OfBothGatewaysMisfileNothingWhileAnArchiveNodeRestarts) {

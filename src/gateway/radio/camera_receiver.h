@@ -36,6 +36,8 @@ struct CameraStatus {
   // The expected interval between frames of the main stream; 0 until a frame has been captured.
   Duration frame_interval{};
   NodeInfo info;
+  // The video source states no clock, so its video may be older than it seems.
+  bool is_age_unverified = false;
 };
 
 // A gateway's radio side: the mesh endpoint, camera handshakes, decoding, verification and feedback.

@@ -62,6 +62,7 @@ struct ReadBack {
   Digest digest = 0;
   // The capture time in the block's header, since 1970.
   std::optional<Duration> date;
+  bool has_estimated_date = false;
 };
 
 // Everything recorded about one block, except by viewers. Event lists are in time order.

@@ -348,7 +348,8 @@ class HistoryBuilder {
       std::optional<Time>& saved_time = get_block(fields).saved_time;
       saved_time = std::min(saved_time.value_or(time), time);
     } else if (event == "read_back") {
-      get_block(fields).read_backs.push_back({time, fields.get_digest(), fields.find<Time>("capture_utc_us")});
+      get_block(fields).read_backs.push_back(
+          {time, fields.get_digest(), fields.find<Time>("capture_utc_us"), fields.has("estimated_date")});
       first_read_back_time_ = std::min(first_read_back_time_, time);
     } else {
       return false;

@@ -5,6 +5,7 @@
 
 #include "media/frame_record.h"
 #include "media/synthetic_source.h"
+#include "wire/block_header.h"
 
 namespace ridgeline {
 namespace {
@@ -50,6 +51,7 @@ class Line {
     return add("keyframe", block.header.is_keyframe).add_digest(block);
   }
   Line& add_date(const Block& block) {
+    if (has_estimated_date(block.header)) add("estimated_date", true);
     return add("capture_utc_us", block.header.capture_utc.time_since_epoch().count());
   }
   Line& add_frames(const Block& block) {
