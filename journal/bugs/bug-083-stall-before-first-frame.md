@@ -34,3 +34,9 @@ frame, and ONVIF's RTP header extension does so only in replay. The time from `S
 show a queue behind the encoder, but needs ONVIF and a map from the URL to a profile. It was not tried.
 
 **Cost.** Reports that are wrongly 2 to 60 s ahead of the frames now keep a camera from being live.
+
+**Marked.** The input stays undecidable, so the answer now says so. `CapturedFrame::is_age_unverified` is set until the session has a
+reading that is related to its timestamps and no copy of one. It reaches the API as `age_unverified`. The expected failure became an
+assertion that every misdated frame has the mark (`VerifiesTheAgeOnlyByAReadingThatIsNoCopyOfATimestamp` has the other cases). The
+archive's dates of such a camera are not marked, since that would mark all its footage. `watch` polls the API for the mark, and `live.ts`
+and MediaMTX do not carry it; the next step is a flag in the stream's messages.

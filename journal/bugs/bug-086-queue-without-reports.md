@@ -34,3 +34,5 @@ frames a second at night, stamps them as 30, and is live. Another captures 30, a
 before its expected failure. A frame rate in the SDP or in ONVIF says 30 for both. No date is right for both, and "never live"
 would blind the first camera every night, so it plays. A queue cannot grow for ever, so the second camera is the rarer one. Below
 17%, both count as a queue (bug 81). A queue also stays hidden if it grows in every session, and their timestamps have different origins.
+
+**Marked.** While a slow rate rests on the frames alone, the age is unverified (bug 83) and the dates are estimated.

@@ -15,3 +15,7 @@ extrapolates `rtptime` from its last packet. Packet and octet counts do not help
 if the queue precedes the packetizer. The safe answer for both is "not live". A parallel session does not help either, since the queue
 may precede all sessions. `ClockReadingTest.TakesReportsThatAreWronglyAheadForADelay` and
 `TakesReportsThatAreAheadOfARunningRtpTimeForADelay` play both cameras, and assert identical input before their expected failure.
+
+**Marked.** "Age unverified" does not cover this, since the camera gives readings and is not live. Instead, footage is marked as
+estimated while over 1 s of its delay rests on readings alone. Both expected failures now assert that mark. A camera that truly queues
+gets it too, and the other camera is still not live.

@@ -18,3 +18,10 @@
   keeps that error, unmarked, since only a backfilled block has room for the mark. The first confirmed time marks nothing either.
   Backfilling all footage while a route is that slow would double its load, and was not tried.
   `OutageEndTest.MisdatesLaterFootageIfEachWayTakesOverASecond` is the expected failure.
+
+## Marks in live blocks
+
+"Only a backfilled block has room for the mark" was wrong. A live block uses those fields only after skipped blocks, so the others carry
+the mark, and those few are left to backfill. No format changed. `OffsetBounds` intersects the samples' ranges, widened by 200 ppm, and
+blocks are marked while the anchor may be over 1 s from them. A first confirmed time that is so imprecise marks the footage that it dates.
+The expected failure became `MarksLaterFootageWhileEachWayTakesOverASecond`, which also checks that the marks end.

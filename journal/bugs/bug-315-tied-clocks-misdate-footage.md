@@ -20,3 +20,10 @@
   the right one, and counted the time in which it could not.
 - **Fix.** For live video only, those 5 s exclude the time in which the camera is paused or has no route. Archived dates are judged as before.
 - **Tests.** `Regressions/Campaign.KeepsThePromises/1801067`. `UncorrectedCameraTest.*` expect a violation for an archived date, another camera, a later block, and an earlier or later outage.
+
+## A tie that lasts
+
+Footage is marked as estimated until its camera has had a confirmed time, by the marks of bug 283. A flag for ties in the feedback would
+spare the marks in a minority partition whose clocks agree, but no majority has checked those either. The expected failure became
+`ClockSteps.OfBothGatewaysGiveEstimatedDatesIfAnArchiveNodeIsDownForLong`. A camera with a confirmed time still lets an unconfirmed
+gateway correct an outage, within what drift explains and without a mark.

@@ -47,17 +47,22 @@ struct Period {
 // over an hour has no frames.
 class ScriptedSource final : public VideoSource {
  public:
-  ScriptedSource(MonotonicTime start_time, Period stall)
-      : frame_count_((start_time - kStartTime) / kFrameDuration), stall_(stall) {}
+  ScriptedSource(MonotonicTime start_time, Period stall, Period uncertain_period = {})
+      : frame_count_((start_time - kStartTime) / kFrameDuration), stall_(stall), uncertain_period_(uncertain_period) {}
 
   std::optional<CapturedFrame> read_frame(MonotonicTime now) override {
     if (now < get_next_read_time(now)) return std::nullopt;
     if (now - get_next_read_time(now) > 1h) frame_count_ = (now - kStartTime) / kFrameDuration;
     const std::int64_t index = frame_count_++;
+    const bool is_uncertain = uncertain_period_.contains(now);
     return CapturedFrame{
         {Codec::kSynthetic, index % kGopFrameCount == 0, index, index, SharedBytes(make_frame_data(index))},
         kStartTime + index * kFrameDuration,
-        kFrameDuration};
+        kFrameDuration,
+        false,
+        GapCause::kSourceDamaged,
+        is_uncertain,
+        is_uncertain};
   }
   [[nodiscard]] MonotonicTime get_next_read_time(MonotonicTime /*now*/) const override {
     const MonotonicTime time = kStartTime + frame_count_ * kFrameDuration;
@@ -67,6 +72,8 @@ class ScriptedSource final : public VideoSource {
  private:
   std::int64_t frame_count_;
   Period stall_;
+  // Its frames have an unverified age and an estimated date.
+  Period uncertain_period_;
 };
 
 struct DelayedFrame {
@@ -132,7 +139,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
                               }};
     NodeContext context = make_context(0);
     context.run_in_background = run_disk_task;
-    camera = make_camera(context, config, std::make_unique<ScriptedSource>(time, stall),
+    camera = make_camera(context, config, std::make_unique<ScriptedSource>(time, stall, uncertain_period),
                          has_substream ? std::make_unique<ScriptedSource>(time, Period{}) : nullptr);
   }
 
@@ -269,6 +276,7 @@ class RadioPathTest : public testing::Test, public CameraReceiver::Listener {
   std::vector<NodeId> route;
   std::uint64_t spool_quota_bytes = CameraConfig{}.spool_quota_bytes;
   bool has_substream = false;
+  Period uncertain_period;
   std::vector<BlockHeader> substream_headers;
   std::map<StreamKind, std::map<BlockId, int>> early_frame_counts;
   std::vector<Duration> early_latencies;
@@ -679,6 +687,21 @@ TEST_F(OutageEndTest, MarksLaterFootageWhileEachWayTakesOverASecond) {
   const DateCounts later_counts = count_dates({time - 20s, time});
   EXPECT_GT(later_counts.total, 0);
   EXPECT_EQ(later_counts.estimated + later_counts.misdated, 0);
+}
+
+TEST_F(OutageEndTest, PassesOnTheMarksOfTheVideoSource) {
+  uncertain_period = {time + 10s, time + 20s};
+  run_network(kCameraKey, 0);
+  for (const bool is_uncertain : {false, true, false}) {
+    run_for(5s);
+    const MonotonicTime end_time = time;
+    run_for(3s);
+    EXPECT_EQ(last_status.is_age_unverified, is_uncertain);
+    const DateCounts counts = count_dates({end_time - 2s, end_time});
+    EXPECT_GT(counts.total, 0);
+    EXPECT_EQ(counts.estimated, is_uncertain ? counts.total : 0);
+    run_for(2s);
+  }
 }
 
 TEST_F(OutageEndTest, MarksTheFootageOfAnUnconfirmedTimeWithoutSendingItTwice) {
