@@ -690,8 +690,9 @@ TEST_F(OutageEndTest, MarksLaterFootageWhileEachWayTakesOverASecond) {
 }
 
 TEST_F(OutageEndTest, PassesOnTheMarksOfTheVideoSource) {
-  uncertain_period = {time + 10s, time + 20s};
   run_network(kCameraKey, 0);
+  uncertain_period = {time + 10s, time + 20s};
+  boot_camera();
   for (const bool is_uncertain : {false, true, false}) {
     run_for(5s);
     const MonotonicTime end_time = time;

@@ -37,6 +37,7 @@ Json describe_camera(const DirectoryIndex& directory, const CameraSnapshot& came
           {"reduced_quality_cause",
            convert_optional(camera.reduced_quality_cause, [](GapCause cause) { return to_string(cause); })},
           {"has_substream", camera.has_substream},
+          {"age_unverified", camera.is_age_unverified},
           {"last_picture", convert_optional(camera.last_picture_utc, format_utc)},
           {"last_picture_age_ms", convert_optional(camera.last_picture_age, to_milliseconds)},
           {"gateway", convert_optional(camera.gateway)},
