@@ -164,6 +164,6 @@ The valley on 0.8.0, before this command existed. The limit is the one above.
 ## What stands in the way
 
 - Duplicates count as main stream. Only the gateways' input beside the video shows them.
-- Nothing splits the mesh's phase into queueing, resending and hop delay. That needs a time per packet and hop.
-- `simulate` shows no disk time, and a host of `up` that restarted is left out.
+- `mean_packet`, which was added after these runs, splits only the mean. The tail's split needs a time per packet and hop.
+- A host of `up` that restarted is left out.
 - Next: repeat both tables after the mesh's redesign, and the valley's in `up` on several hosts.

@@ -38,6 +38,9 @@ TEST(TimeBudget, AccountsForTheLastHopsAirtime) {
       EXPECT_GT(get_last_hop_share(run, use), 0) << use;
     }
     EXPECT_NEAR(run.get_figure("/time_budget/frame_latency_limit_ms/p50"), 3 * (2.2 + 0.57) + 1.7 + 1, 1);
+    EXPECT_EQ(run.get_figure("/time_budget/mean_packet/hop_count"), 3);
+    EXPECT_NEAR(run.get_figure("/time_budget/mean_packet/in_flight_ms"), 3 * (2 + 0.55), 0.5);
+    EXPECT_GT(run.get_figure("/time_budget/mean_packet/in_radio_queues_ms"), 3 * 0.2);
     EXPECT_EQ(run.get_figure("/time_budget/phases_ms/frame_to_viewer/p99"), run.get_figure("/frame_latency_ms/p99"));
     EXPECT_GT(run.get_figure("/time_budget/machines/gateway/wired_sent_mbit_s/max"), 3 * 2);
   }
@@ -48,6 +51,12 @@ TEST(TimeBudget, CountsTheSubstreamAndBackfillApart) {
   EXPECT_GT(get_last_hop_share(run, "substream"), 0);
   EXPECT_GT(get_last_hop_share(run, "backfill"), 0);
   EXPECT_GE(run.get_figure("/time_budget/last_cameras/0/bottleneck/busy_ratio"), 0.5);
+  EXPECT_GT(run.get_figure("/time_budget/mean_packet/in_nodes_ms"), 5);
+}
+
+TEST(TimeBudget, CountsTheWaitsForSimulatedDisks) {
+  const ScenarioRun run(kChain, {"archive.disk_count=2"});
+  EXPECT_GT(run.get_figure("/time_budget/machines/archive/waiting_for_disk/mean"), 0);
 }
 
 TEST(TimeBudget, CountsNoMomentOfASharedChannelTwice) {

@@ -14,11 +14,6 @@ namespace {
 
 using namespace analysis;
 
-double get_counter(const ReportInputs& inputs, const std::string& name) {
-  const auto counter = inputs.node_counters.find(name);
-  return counter == inputs.node_counters.end() ? 0 : counter->second;
-}
-
 // Returns the lowest `figure(recording)`, or NaN if it is undefined.
 template <typename Figure>
 double find_worse(std::span<const RecordingFigures> recordings, const Figure& figure) {
@@ -117,7 +112,7 @@ Json summarize_hop_counts(const ReportInputs& inputs) {
 Json summarize_frame_drops(const ReportInputs& inputs) {
   Json drops{{"radio", inputs.lost_frame_count}};
   for (const char* reason : {"queue", "expired", "no_route", "hop_limit", "retry_limit"}) {
-    drops[reason] = std::llround(get_counter(inputs, fmt::format("frames_dropped_{}_total", reason)));
+    drops[reason] = std::llround(inputs.get_counter(fmt::format("frames_dropped_{}_total", reason)));
   }
   drops["kernel"] = inputs.kernel_drop_count;
   return drops;
@@ -128,7 +123,7 @@ Json summarize_radio(const History& history, std::span<const RecordingFigures> r
   const double on_time_bytes = find_worse(recordings, [](const auto& each) { return each.totals.on_time_bytes; });
   const double radio_cost = compute_ratio(static_cast<double>(inputs.airtime_bytes), on_time_bytes);
   const double symbol_bytes =
-      get_counter(inputs, "symbol_bytes_sent_total") + get_counter(inputs, "backfill_bytes_sent_total");
+      inputs.get_counter("symbol_bytes_sent_total") + inputs.get_counter("backfill_bytes_sent_total");
   const double realized_loss =
       compute_ratio(static_cast<double>(inputs.lost_frame_count), static_cast<double>(inputs.sent_frame_count));
   return {{"rate_mbit_s", inputs.rate_mbit_s},

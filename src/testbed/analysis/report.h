@@ -16,6 +16,14 @@ inline constexpr std::array kGatewayInputCounters = {"radio_gateway_main_stream_
                                                      "radio_gateway_substream_bytes_total",
                                                      "radio_gateway_backfill_bytes_total"};
 
+// The main stream's frames that arrived, with their times per hop; and those that reached a gateway, with their routes.
+inline constexpr const char* kHopCounter = "radio_main_stream_hops_total";
+inline constexpr const char* kHopQueueCounter = "radio_main_stream_queue_seconds_total";
+inline constexpr const char* kHopFlightCounter = "radio_main_stream_flight_seconds_total";
+inline constexpr const char* kPacketCounter = "radio_gateway_packets_total";
+inline constexpr const char* kPacketHopCounter = "radio_gateway_packet_hops_total";
+inline constexpr const char* kPacketAgeCounter = "radio_gateway_packet_age_seconds_total";
+
 // What a runtime measures beside the history. Every count covers the measured interval only.
 struct ReportInputs {
   double rate_mbit_s = 0;
@@ -51,6 +59,12 @@ struct ReportInputs {
 
   // Further top-level fields, such as the seed or the hosts' clock offsets.
   nlohmann::ordered_json extra_fields = nlohmann::ordered_json::object();
+
+  // 0 if no node has it.
+  [[nodiscard]] double get_counter(const std::string& name) const {
+    const auto counter = node_counters.find(name);
+    return counter == node_counters.end() ? 0 : counter->second;
+  }
 };
 
 // Reads OUTPUT_DIRECTORY/history, writes OUTPUT_DIRECTORY/report.json and returns its contents. Throws

@@ -6,9 +6,9 @@
 
 namespace ridgeline::analysis {
 
-// `latency_limit_ms`, `phases` and `last_cameras`.
+// `frame_latency_limit_ms`, `phases_ms`, `median_camera` and `last_cameras`.
 Json summarize_phases(const History& history, std::span<const RecordingFigures> recordings, const ReportInputs& inputs);
-// `machines` and `airtime`.
+// `mean_packet`, `machines` and `airtime`.
 Json summarize_usage(const ReportInputs& inputs, Duration interval);
 
 }  // namespace ridgeline::analysis

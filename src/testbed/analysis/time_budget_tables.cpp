@@ -67,6 +67,14 @@ std::string format_phases(const Json& phases) {
   return format_table("Phases", rows);
 }
 
+std::string format_mean_packet(const Json& packet) {
+  Row row;
+  for (const Json& value : packet) row.push_back(format_number(value, 1));
+  return format_table(
+      "The mean packet of the main stream",
+      {{"hops", "in nodes, until sent or resent, ms", "in radio queues, ms", "airtime and hop delay, ms"}, row});
+}
+
 std::string format_machines(const Json& machines) {
   constexpr std::array kActivities{"computing",     "waiting_for_cpu", "waiting_for_disk",
                                    "radio_sending", "radio_receiving", "radio_deferring"};
@@ -154,7 +162,7 @@ std::string format_last_cameras(const Json& budget) {
 std::string format_time_budget(const Json& report) {
   const Json& budget = report.at("time_budget");
   const std::string text = format_totals(report) + format_phases(budget.at("phases_ms")) +
-                           format_machines(budget.at("machines")) +
+                           format_mean_packet(budget.at("mean_packet")) + format_machines(budget.at("machines")) +
                            (report.contains("hosts") ? format_hosts(report.at("hosts")) : "") +
                            format_airtime(budget.at("airtime").at("groups")) + format_last_cameras(budget);
   return text.substr(1);

@@ -61,8 +61,7 @@ Json summarize_airtime(const ReportInputs& inputs, Duration interval) {
   }
   Json gateway_input;
   for (std::size_t use = 0; use < kGatewayInputCounters.size(); ++use) {
-    const auto counter = inputs.node_counters.find(kGatewayInputCounters[use]);
-    const double size_bytes = counter == inputs.node_counters.end() ? 0 : counter->second;
+    const double size_bytes = inputs.get_counter(kGatewayInputCounters[use]);
     gateway_input[kAirtimeUseNames[use]] = compute_ratio(size_bytes * 8 / 1e6, to_seconds(interval));
   }
   return {{"groups",
@@ -108,10 +107,24 @@ Json summarize_machines(const ReportInputs& inputs, Duration interval) {
   return machines;
 }
 
+// The radios' times are the mean hop's, times the mean route's hops.
+Json summarize_mean_packet(const ReportInputs& inputs) {
+  const auto divide_counters = [&](const char* numerator, const char* denominator) {
+    return compute_ratio(inputs.get_counter(numerator), inputs.get_counter(denominator));
+  };
+  const double hop_count = divide_counters(kPacketHopCounter, kPacketCounter);
+  return {{"hop_count", hop_count},
+          {"in_nodes_ms", 1000 * divide_counters(kPacketAgeCounter, kPacketCounter)},
+          {"in_radio_queues_ms", 1000 * hop_count * divide_counters(kHopQueueCounter, kHopCounter)},
+          {"in_flight_ms", 1000 * hop_count * divide_counters(kHopFlightCounter, kHopCounter)}};
+}
+
 }  // namespace
 
 Json summarize_usage(const ReportInputs& inputs, Duration interval) {
-  return {{"machines", summarize_machines(inputs, interval)}, {"airtime", summarize_airtime(inputs, interval)}};
+  return {{"mean_packet", summarize_mean_packet(inputs)},
+          {"machines", summarize_machines(inputs, interval)},
+          {"airtime", summarize_airtime(inputs, interval)}};
 }
 
 }  // namespace ridgeline::analysis

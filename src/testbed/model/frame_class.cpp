@@ -17,7 +17,8 @@ FrameClass classify_frame(ByteView frame) {
   if (header.kind != PacketKind::kVideo) return {AirtimeUse::kControlPackets};
   const std::optional<Symbol> symbol = decode_symbol(data->payload);
   const bool is_substream = symbol && symbol->sealed_block.stream == StreamKind::kSubstream;
-  return {is_substream ? AirtimeUse::kSubstream : AirtimeUse::kMainStream, header.endpoint.index};
+  return {is_substream ? AirtimeUse::kSubstream : AirtimeUse::kMainStream, header.endpoint.index, header.hop_count,
+          data->age};
 }
 
 }  // namespace ridgeline

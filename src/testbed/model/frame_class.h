@@ -12,6 +12,9 @@ struct FrameClass {
   AirtimeUse use = AirtimeUse::kOtherFrames;
   // Of the main stream, the substream or backfill.
   std::optional<CameraId> camera;
+  // Of the main stream: the links that it has crossed, and how long it has waited in nodes.
+  std::uint8_t hop_count = 0;
+  std::chrono::duration<std::int32_t, std::micro> age{};
 
   [[nodiscard]] bool is_packet() const { return use <= AirtimeUse::kControlPackets; }
 };

@@ -83,6 +83,12 @@ void visit_radio_counters(const RadioCounters& counters, const MetricVisitor& vi
   for (std::size_t use = 0; use < kGatewayInputCounters.size(); ++use) {
     visitor(kGatewayInputCounters[use], static_cast<double>(counters.gateway_input_bytes[use]));
   }
+  visitor(kHopCounter, static_cast<double>(counters.hop_count));
+  visitor(kHopQueueCounter, std::chrono::duration<double>(counters.queue_time).count());
+  visitor(kHopFlightCounter, std::chrono::duration<double>(counters.flight_time).count());
+  visitor(kPacketCounter, static_cast<double>(counters.packet_count));
+  visitor(kPacketHopCounter, static_cast<double>(counters.packet_hop_count));
+  visitor(kPacketAgeCounter, to_seconds(counters.packet_age));
 }
 
 void subtract_counters(RoleMetrics& metrics, const RoleMetrics& earlier_metrics) {

@@ -73,8 +73,10 @@ class SimulatedDisks::Device final : public FileSystem, public DiskQueue {
     const bool is_sequential =
         model_.has_position && request.file != 0 && position_ == std::pair(request.file, request.offset);
     position_ = {request.file, request.offset + request.size_bytes};
-    return idle_time_ = std::max(now, idle_time_) + (is_sequential ? 0us : model_.seek_time) +
-                        from_seconds(static_cast<double>(request.size_bytes) / model_.bytes_per_second);
+    idle_time_ = std::max(now, idle_time_) + (is_sequential ? 0us : model_.seek_time) +
+                 from_seconds(static_cast<double>(request.size_bytes) / model_.bytes_per_second);
+    owner_.total_wait_ += idle_time_ - now;
+    return idle_time_;
   }
 
   std::map<IoClass, ThreadPool> pools;

@@ -25,6 +25,8 @@ class SimulatedDisks {
   Duration finish_blocking_calls(Duration now);
   [[nodiscard]] Duration get_next_time() const { return threads_.empty() ? Duration::max() : threads_.begin()->first; }
   void cancel_tasks();
+  // For requests, summed over the threads.
+  [[nodiscard]] Duration get_total_wait() const { return total_wait_; }
 
   // Each hard disk whose bit is set fails every operation. Clearing the bit replaces it with an empty one.
   void set_failed_disks(std::uint64_t mask);
@@ -63,6 +65,7 @@ class SimulatedDisks {
   std::multimap<Duration, Thread> threads_;
   // Of the code that is running.
   std::deque<Request> requests_;
+  Duration total_wait_{};
 };
 
 }  // namespace ridgeline
