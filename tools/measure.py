@@ -15,6 +15,10 @@ from measurement import (ROOT, Result, Run, add_run_options, build_default_progr
 # By report field: {"min": x}, {"max": x}, or {} for a field that is only shown.
 Targets = dict[str, dict[str, float]]
 
+TARGETS: dict[str, Targets] = json.loads((ROOT / "scenarios" / "targets.json").read_text())
+# A target may precede the feature that its scenario needs.
+RUNNABLE_SCENARIOS = [name for name in TARGETS if (ROOT / "scenarios" / f"{name}.toml").exists()]
+
 
 def meets_target(figure: float | None, target: dict[str, float]) -> bool:
     return figure is not None and target.get("min", figure) <= figure <= target.get("max", figure)
@@ -53,10 +57,10 @@ def evaluate_scenario(results: list[Result], targets: Targets) -> tuple[list[lis
     return rows, is_met and failure_count == 0
 
 
-def parse_options(scenario_names: list[str]) -> argparse.Namespace:
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", type=parse_scenario_path,
-                        default=[parse_scenario_path(name) for name in scenario_names],
+                        default=[parse_scenario_path(name) for name in RUNNABLE_SCENARIOS],
                         help="a name in scenarios/ or a .toml file (default: all that have targets)")
     parser.add_argument("--runtime", choices=["simulate", "up"], default="simulate")
     seeds = parser.add_mutually_exclusive_group()
@@ -78,8 +82,7 @@ def parse_options(scenario_names: list[str]) -> argparse.Namespace:
 
 
 def main() -> int:
-    scenario_targets: dict[str, Targets] = json.loads((ROOT / "scenarios" / "targets.json").read_text())
-    options = parse_options(list(scenario_targets))
+    options = parse_options()
     build_default_program(options)
 
     seeds = list(dict.fromkeys(options.seed or random.sample(range(1000, 1_000_000), options.fresh_seeds)))
@@ -95,7 +98,7 @@ def main() -> int:
     table = []
     is_all_met = True
     for scenario in options.scenarios:
-        targets: Targets = {**scenario_targets.get(scenario.stem, {}), "violations": {"max": 0}}
+        targets: Targets = {**TARGETS.get(scenario.stem, {}), "violations": {"max": 0}}
         if options.runtime == "up":
             targets["frame_drops.kernel"] = {"max": 0}
         for field in options.show:
@@ -105,6 +108,8 @@ def main() -> int:
         is_all_met &= is_met
 
     print(format_table(["scenario", "figure", "target", "measured", "result"], table))
+    if missing_names := sorted(TARGETS.keys() - RUNNABLE_SCENARIOS):
+        print(f"\nTargets without a scenario file, and so unmeasured: {', '.join(missing_names)}.")
     print(f"\nCommand: `{describe_command()}`. Runtime: `{options.runtime}`.")
     print(f"Seeds: {', '.join(['the default of each scenario', *map(str, seeds)])}. Hardware: {describe_hardware()}.")
     return 0 if is_all_met else 1

@@ -1,14 +1,13 @@
 """The runs behind docs/results.md, and the record that each one leaves in docs/results.jsonl."""
 
 import argparse
-import json
 import math
 import random
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypedDict
 
-from measure import Targets
+from measure import RUNNABLE_SCENARIOS, TARGETS
 from measurement import ROOT, Result, Run, count_cores, describe_hardware, execute_run, format_overrides
 
 CURRENT_VERSION = "current"
@@ -20,7 +19,6 @@ REPEAT_COUNT = 3
 # Four fifths and half of the 17.5 cores that 0.4.0 keeps busy on the reference host.
 CORE_LIMITS = [14, 9]
 
-TARGETS: dict[str, Targets] = json.loads((ROOT / "scenarios" / "targets.json").read_text())
 REAL_TIME_SCENARIOS = ["valley", "gateway_storm", "gateway_failure_at_peak", "overload", "overload_3x"]
 
 GOODPUT_MAP = Path(__file__).with_name("goodput_map.toml")
@@ -80,7 +78,7 @@ def list_version_jobs() -> list[Job]:
 
 def list_jobs() -> list[Job]:
     return [*(Job(f"scenarios/{name}/{index}", get_scenario_path(name), has_random_seed=index > 0)
-              for name in TARGETS for index in range(REPEAT_COUNT)),
+              for name in RUNNABLE_SCENARIOS for index in range(REPEAT_COUNT)),
             *(Job(f"goodput/{design}/{load}", GOODPUT_MAP, (f"radio.load_factor={load}", *overrides))
               for design, overrides in DESIGNS.items() for load in LOAD_FACTORS),
             *(Job(f"real_time/{name}/0", get_scenario_path(name), runtime="up") for name in REAL_TIME_SCENARIOS),

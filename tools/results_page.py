@@ -3,9 +3,9 @@
 from collections import defaultdict
 from pathlib import Path
 
-from measure import format_bounds, format_range, meets_target
+from measure import TARGETS, format_bounds, format_range, meets_target
 from measurement import format_table, replace_section
-from results_jobs import TARGETS, Record
+from results_jobs import Record
 
 # Header and decimal places, by report field.
 COLUMNS = {"viewable_ratio": ("viewable", 4), "viewable_ratio_p1": ("viewable, worst 1%", 3),
