@@ -1,48 +1,43 @@
 #pragma once
 
-#include "camera/backfill_rate_limit.h"
 #include "camera/spool.h"
 #include "camera/uplink.h"
 
 namespace ridgeline {
 
-// Sends the spool's due blocks to the primary gateway, one at a time.
+// Sends the spool's due blocks to the primary gateway, one at a time, at the allocated rate.
 class BackfillSender {
  public:
   BackfillSender(Spool& spool, Uplink& uplink) : spool_(spool), uplink_(uplink) {}
 
-  void handle_saved(const SavedRange& range);
+  // Removes the blocks from the spool.
+  void handle_saved(MonotonicTime now, const SavedRange& range);
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
 
+  [[nodiscard]] bool is_sending() const { return transfer_.has_value(); }
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:
   struct Transfer {
-    // It began while live video was congested.
-    bool is_contended = false;
     BlockId block;
     OutgoingBlock outgoing;
     GatewayId gateway = 0;
-    double bytes_per_second = 0;
-    // sent_bytes_ before its first symbol.
-    std::uint64_t previous_bytes = 0;
-    // Repair symbols can still be due then.
-    bool is_saved = false;
   };
 
-  [[nodiscard]] bool is_contended(MonotonicTime now) const { return now < contention_end_time_; }
-  void update_rate_limit(MonotonicTime now);
-  void start_transfer(MonotonicTime now, const Block& block);
-  void send_symbols(MonotonicTime now);
+  // Returns false if no block may be sent yet.
+  bool start_transfer(MonotonicTime now);
+  // Returns whether the transfer has ended.
+  bool send_symbols(MonotonicTime now, Transfer& transfer);
 
   Spool& spool_;
   Uplink& uplink_;
-  // Attempts fail while live video fills the route, which says nothing about its rate afterwards.
-  BackfillRateLimit rate_limit_;
-  BackfillRateLimit contended_rate_limit_;
-  MonotonicTime contention_end_time_ = kDistantPast;
   std::optional<Transfer> transfer_;
+  // A token bucket. A symbol may overdraw it.
+  double budget_bytes_ = 0;
+  MonotonicTime burst_time_ = kDistantPast;
+  MonotonicTime save_time_ = kDistantPast;
+  MonotonicTime transfer_end_time_ = kDistantPast;
   std::uint8_t attempt_ = 0;
   std::uint64_t sent_bytes_ = 0;
 };

@@ -3,6 +3,8 @@
 #include "camera/main_stream.h"
 #include "camera/steering_store.h"
 #include "camera/substream.h"
+#include "camera/substream_trigger.h"
+#include "mesh/standing_queue.h"
 #include "steering/steering_controller.h"
 
 namespace ridgeline {
@@ -10,6 +12,10 @@ namespace {
 
 // A late source can pause before each frame, which must not cause a status each time.
 constexpr Duration kMinPauseSpacing = 1s;
+// A typical share of the main stream's bytes, for the refresh keyframes of a camera without a substream.
+constexpr double kKeyframeShare = 0.25;
+// Below this share of spare capacity, a substream that may be needless would displace main video.
+constexpr double kMinAnticipationSpareShare = 0.9;
 
 class Camera final : public Node {
  public:
@@ -21,6 +27,8 @@ class Camera final : public Node {
         steering_(make_steering(context, config, ptz)),
         main_stream_(context, attach_source(std::move(source)), uplink_, store_),
         get_node_info_(context.get_node_info),
+        is_substream_enabled_(parse_switches(config.mesh.protocol).has_substream),
+        has_reliable_feedback_(config.mesh.protocol.link_retry_limit < 0),
         poll_time_(context.boot_time) {
     if (steering_) steering_store_.emplace(context, *steering_);
     if (substream_source) substream_.emplace(context, attach_source(std::move(substream_source)), uplink_, store_);
@@ -37,14 +45,9 @@ class Camera final : public Node {
       uplink_.redundancy.record_outage();
       outage_time_ = now;
     }
-    uplink_.rate_controller.set_conditions(now, measure_conditions(now));
+    update_allocation(now);
     MonotonicTime deadline = main_stream_.poll(now);
-    if (substream_) {
-      const std::optional<MonotonicTime> break_time = main_stream_.find_break_time(now);
-      const bool is_needed = uplink_.rate_controller.is_substream_needed(!break_time);
-      deadline = std::min(deadline,
-                          substream_->poll(now, is_needed ? break_time.value_or(now) : std::optional<MonotonicTime>()));
-    }
+    if (substream_) deadline = std::min(deadline, substream_->poll(now, find_substream_start_time(now)));
     report_source_pause(now);
     deadline = std::min({deadline, store_.poll(now), uplink_.gateway_client.send_statuses(now, make_status(now))});
     if (steering_) deadline = std::min({deadline, poll_steering(now), steering_store_->poll(now)});
@@ -67,7 +70,7 @@ class Camera final : public Node {
     const std::uint64_t substream_bytes = substream_ ? substream_->sender.get_sent_bytes() : 0;
     visit("symbol_bytes_sent_total", main_stream_.sender.get_sent_bytes() + substream_bytes);
     visit("substream_bytes_sent_total", substream_bytes);
-    visit("backfill_bytes_sent_total", store_.get_backfill_bytes());
+    visit("backfill_bytes_sent_total", store_.get_backfill().get_sent_bytes());
     visit("video_bytes_captured_total", main_stream_.get_captured_bytes());
     const Spool::Losses& losses = store_.get_spool().get_losses();
     visit("spool_discarded_blocks_total", losses.discarded_count);
@@ -75,6 +78,7 @@ class Camera final : public Node {
     visit("spool_failed_syncs_total", losses.failed_sync_count);
     visit("unsaved_bytes", store_.get_spool().get_size_bytes());
     visit("watched", uplink_.gateway_client.is_watched(poll_time_) ? 1 : 0);
+    visitor("allocated_main_ratio", uplink_.allocation.get().main_share);
     visitor("route_price_seconds", to_seconds(uplink_.gateway_client.get_route().price));
   }
 
@@ -106,8 +110,8 @@ class Camera final : public Node {
         now,
         {.primary = uplink_.gateway_client.get_primary(),
          .epoch = store_.get_epoch(),
-         .is_congested = uplink_.rate_controller.is_congested(),
-         .is_shedding = uplink_.rate_controller.is_shedding(),
+         .is_congested = uplink_.scheduler.is_congested() || uplink_.allocation.get().main_share < 1,
+         .is_shedding = uplink_.scheduler.is_shedding(),
          .is_source_waiting = source_cause == GapCause::kSourceDamaged || source_cause == GapCause::kWaitingForKeyframe,
          .is_watched = uplink_.gateway_client.is_watched(now),
          .has_late_block = uplink_.gateway_client.is_connected() &&
@@ -121,6 +125,7 @@ class Camera final : public Node {
     if (!feedback && steering_) steering_->handle_packet(now, gateway, frame.payload);
     if (!feedback) return;
     is_pinned_ = feedback->is_pinned.value_or(is_pinned_);
+    if (gateway == uplink_.gateway_client.get_primary()) uplink_.allocation.set_grant(now, feedback->grant);
     store_.handle_feedback(now, gateway, *feedback);
     main_stream_.sender.handle_feedback(now, gateway, *feedback);
     if (substream_) substream_->sender.handle_feedback(now, gateway, *feedback);
@@ -131,27 +136,66 @@ class Camera final : public Node {
     return substream_ && !substream_->capture.find_pause_cause(now);
   }
 
-  [[nodiscard]] RateController::Conditions measure_conditions(MonotonicTime now) const {
+  [[nodiscard]] double measure_main_bytes_per_second() const {
+    return main_stream_.capture.get_bytes_per_second() * main_stream_.sender.get_send_ratio();
+  }
+
+  void update_allocation(MonotonicTime now) {
     const GatewayClient& client = uplink_.gateway_client;
-    const MonotonicTime picture_time = main_stream_.sender.get_picture_time();
-    return {.price = client.get_route().price,
-            .load_cost = client.get_route().load_cost,
-            .hidden_cost = client.get_route().routing_cost - client.get_route().load_cost,
-            .cpu_delay = client.get_route().cpu_delay,
-            .is_connected = client.is_connected(),
-            .watcher_count = client.get_watcher_count(now),
-            .is_substream_requested = client.is_substream_requested(now),
-            .has_substream = has_substream(now),
-            .bytes_per_second = main_stream_.get_bytes_per_second() * main_stream_.sender.get_send_ratio(),
-            .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
-            .has_overdue_block = main_stream_.sender.has_overdue_block(now),
-            .has_break = main_stream_.find_break_time(now).has_value(),
-            // The wait for a route shows no overload, although the node's own queue then raises the price.
-            .confirmation_wait = std::min(main_stream_.sender.get_confirmation_wait(now), now - outage_time_),
-            .confirmation_timeout = main_stream_.sender.get_confirmation_timeout(),
-            .picture_time = picture_time,
-            .freeze_duration =
-                now - std::max(picture_time, substream_ ? substream_->sender.get_picture_time() : kDistantPast)};
+    const RouteAdvertisement route = client.get_route();
+    const auto to_delay = [](float level) { return from_seconds(level * to_seconds(kDelayPerShortageLevel)); };
+    const LiveSender& sender = main_stream_.sender;
+    // The wait for a route shows no overload.
+    const Duration confirmation_wait = std::min(sender.get_confirmation_wait(now), now - outage_time_);
+    const Duration confirmation_delay =
+        std::max(sender.get_confirmation_delay(), has_reliable_feedback_ ? confirmation_wait : 0us);
+    uplink_.allocation.update(now, {.live_delay = to_delay(route.shortage.live),
+                                    .backfill_delay = to_delay(route.shortage.backfill),
+                                    .cpu_delay = route.cpu_delay,
+                                    .total_delay = route.price,
+                                    .own_delay = confirmation_delay - route.base_round_trip,
+                                    .watcher_count = client.get_watcher_count(now),
+                                    .main_bytes_per_second = measure_main_bytes_per_second(),
+                                    .is_paced = !has_reliable_feedback_,
+                                    .is_backfilling = store_.get_backfill().is_sending()});
+    uplink_.scheduler.set_conditions(
+        now, {.main_share = uplink_.allocation.get().main_share,
+              .queue_delay = to_delay(route.shortage.live),
+              .price = route.price,
+              .cpu_delay = route.cpu_delay,
+              .is_connected = client.is_connected(),
+              .watcher_count = client.get_watcher_count(now),
+              .has_substream = is_substream_enabled_ && has_substream(now),
+              .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
+              .confirmation_wait = confirmation_wait,
+              .picture_time = sender.get_picture_time(),
+              .substream_picture_time = substream_ ? substream_->sender.get_picture_time() : kDistantPast});
+  }
+
+  // Empty if the substream is not needed.
+  std::optional<MonotonicTime> find_substream_start_time(MonotonicTime now) {
+    const std::optional<MonotonicTime> break_time = main_stream_.find_break_time(now);
+    const bool is_needed = substream_trigger_.update(
+        now, {.has_break = break_time.has_value(),
+              .has_overdue_block = main_stream_.sender.has_overdue_block(now),
+              // Without link retries, a lost confirmation is the usual cause, and predicts no loss.
+              .may_anticipate_loss =
+                  has_reliable_feedback_ && uplink_.allocation.get_spare_share() > kMinAnticipationSpareShare,
+              .is_requested = uplink_.gateway_client.is_substream_requested(now),
+              .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
+              .gop_start_time = main_stream_.capture.get_gop_start_time()});
+    return is_substream_enabled_ && is_needed ? std::optional(break_time.value_or(now)) : std::nullopt;
+  }
+
+  [[nodiscard]] RateDemand measure_demand() const {
+    const double arrival_share = 1 - uplink_.redundancy.get_symbol_loss();
+    const double main_bytes_per_second = arrival_share * measure_main_bytes_per_second();
+    return {.main_bytes_per_second = main_bytes_per_second,
+            .floor_bytes_per_second =
+                substream_ && uplink_.scheduler.has_substream()
+                    ? arrival_share * substream_->capture.get_bytes_per_second() * substream_->sender.get_send_ratio()
+                    : kKeyframeShare * main_bytes_per_second,
+            .queue_delay = uplink_.allocation.get_queue_delay()};
   }
 
   [[nodiscard]] StatusMessage make_status(MonotonicTime now) const {
@@ -170,7 +214,8 @@ class Camera final : public Node {
             .info = get_node_info_(),
             .archive_query = store_.get_archive_query(),
             .is_age_unverified = main_stream_.capture.is_age_unverified() ||
-                                 (has_substream(now) && substream_->capture.is_age_unverified())};
+                                 (has_substream(now) && substream_->capture.is_age_unverified()),
+            .demand = measure_demand()};
   }
 
   Uplink uplink_;
@@ -181,6 +226,9 @@ class Camera final : public Node {
   MainStream main_stream_;
   std::optional<Substream> substream_;
   std::function<NodeInfo()> get_node_info_;
+  SubstreamTrigger substream_trigger_;
+  bool is_substream_enabled_;
+  bool has_reliable_feedback_;
   MonotonicTime poll_time_;
   // When the primary gateway was last unreachable.
   MonotonicTime outage_time_ = kDistantPast;

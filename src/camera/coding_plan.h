@@ -11,6 +11,9 @@ inline constexpr Duration kBlockDuration = 500ms;
 inline constexpr Duration kStalePictureAge = kBlockDuration * 3 / 2;
 // Beyond this age of the picture, a refresh keyframe may overtake its predecessor, which is then not shown.
 inline constexpr Duration kFrozenPictureAge = 1900ms;
+// Promise 5's limit, and the longest freeze that leaves time for the block that ends it.
+inline constexpr Duration kMaxPictureAge = 5s;
+inline constexpr Duration kMaxFreeze = kMaxPictureAge - kBlockDuration;
 // A block of this age still reaches the gateway in time to let viewers decode the rest of its GOP.
 inline constexpr Duration kMaxCatchUpAge = 3500ms;
 

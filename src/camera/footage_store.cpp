@@ -75,12 +75,7 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
     verification_deadline_ = now + kVerificationTimeout;
     uplink_.gateway_client.request_status();
   }
-  for (const SavedRange& range : feedback.saved_ranges) {
-    if (spool_.remove_saved(range)) uplink_.rate_controller.record_saved(now);
-    backfill_.handle_saved(range);
-  }
-  // The route has carried these, so they must not lower the rate.
-  for (const BlockId block : feedback.unsaved_backfill) backfill_.handle_saved({block, 1});
+  for (const SavedRange& range : feedback.saved_ranges) backfill_.handle_saved(now, range);
 }
 
 bool FootageStore::needs_precise_time(MonotonicTime now, const FeedbackMessage& feedback) const {

@@ -41,7 +41,7 @@ class FootageStore {
   // 0 until a gateway has granted one.
   [[nodiscard]] std::uint32_t get_epoch() const { return boot_epochs_.empty() ? 0 : boot_epochs_.back(); }
   [[nodiscard]] const Spool& get_spool() const { return spool_; }
-  [[nodiscard]] std::uint64_t get_backfill_bytes() const { return backfill_.get_sent_bytes(); }
+  [[nodiscard]] const BackfillSender& get_backfill() const { return backfill_; }
   // Includes the losses that earlier boots could not report.
   [[nodiscard]] std::uint64_t count_lost_blocks() const {
     return earlier_loss_count_ + spool_.get_losses().block_count;

@@ -16,11 +16,12 @@ constexpr Duration kMaxHoldAge = 1400ms;
 constexpr double kSmallRepairShare = 0.5;
 // A small repair passes the queues, so it arrives sooner than a slow route's confirmation delay suggests.
 constexpr Duration kMaxRepairInterval = 250ms;
+// The time constant of the send ratio's average.
+constexpr int kSendRatioBlockCount = 4;
 // For a paced block that starts late.
 constexpr Duration kMinPacingWindow = 200ms;
-// A refresh keyframe bids this, which passes all other essential video, plus half its picture's age, so
-// that the stalest picture is replaced first.
-constexpr Duration kMinRefreshBid = kLiveDeadline;
+// Leaves time for the substream to replace an overdue block.
+constexpr Duration kMaxConfirmationTimeout = 900ms;
 // A refresh keyframe has few symbols, so an early probe on another path often completes it.
 constexpr Duration kRefreshProbeDelay = 300ms;
 // From a gateway's loss of its wired link until the camera leaves it, which takes about 1 s.
@@ -34,13 +35,11 @@ void LiveSender::open_block(MonotonicTime now, const Opening& opening) {
 
 LiveSender::Entry LiveSender::make_entry(MonotonicTime now, const Opening& opening, const Entry* previous) {
   const BlockHeader& header = opening.header;
-  const RateController& controller = uplink_.rate_controller;
+  const SendScheduler& scheduler = uplink_.scheduler;
   if (header.is_keyframe) keyframe_sequence_ = header.id.sequence;
   using Margin = RedundancyController::Margin;
-  const Margin margin =
-      controller.is_draining_catch_up() && !opening.stale_picture_age ? Margin::kNarrow : Margin::kFull;
+  const Margin margin = scheduler.is_draining_catch_up() && !opening.job.is_refresh() ? Margin::kNarrow : Margin::kFull;
   const CodingPlan plan = uplink_.redundancy.make_plan(opening.estimated_media_size, header.is_keyframe, margin);
-  send_ratio_ = plan.send_ratio;
   MonotonicTime end_time = opening.close_time;
   if (plan.is_paced()) {
     end_time = std::max(header.capture_time + plan.pacing_window, now + kMinPacingWindow);
@@ -52,16 +51,16 @@ LiveSender::Entry LiveSender::make_entry(MonotonicTime now, const Opening& openi
   return {.header = header,
           .block = OutgoingBlock(std::move(sealer), plan, end_time),
           .gateway = uplink_.gateway_client.get_primary().value(),
-          .stale_picture_age = opening.stale_picture_age,
-          .is_demoted = opening.is_demoted,
-          .is_in_gop_head = stream_ == StreamKind::kMain && controller.is_in_gop_head(header.capture_time),
+          .job = opening.job,
+          .ends_shedding =
+              stream_ == StreamKind::kMain && header.skipped_count > 0 && header.skipped_cause == GapCause::kCongestion,
           .reserve_ratio = plan.reserve_ratio};
 }
 
 void LiveSender::append_segment(const MediaSegment& segment, std::size_t estimated_media_size) {
   Entry& entry = entries_.back();
   entry.header.duration = segment.duration;
-  entry.block.value().append_segment(segment, estimated_media_size, uplink_.rate_controller.get_burst_policy());
+  entry.block.value().append_segment(segment, estimated_media_size, uplink_.scheduler.get_burst_policy());
 }
 
 bool LiveSender::has_room(const VideoFrame& frame) const {
@@ -80,7 +79,10 @@ void LiveSender::send_skipped_block(MonotonicTime now, const Block& block) {
                                         [](const Entry& other) { return other.header.id.sequence; });
   if (entry == entries_.end() || entry->header.id.sequence != header.id.sequence) entry = entries_.emplace(entry);
   // The spool has the block, and backfill gives it its final date.
-  *entry = make_entry(now, {header, block.media.size(), now, std::nullopt, /*has_provisional_date=*/true}, nullptr);
+  *entry = make_entry(now,
+                      {header, block.media.size(), now, uplink_.scheduler.make_main_job(header.capture_time),
+                       /*has_provisional_date=*/true},
+                      nullptr);
   entry->block.value().append_segment({block.media.view(), header.frame_count, header.duration, 0us, true},
                                       block.media.size(), {});
 }
@@ -92,14 +94,10 @@ PacketClass LiveSender::get_packet_class(const Entry& entry) const {
     return {.kind = PacketKind::kBackfill,
             .bid = std::chrono::floor<Bid>(std::max<Duration>(0us, Bid::max() - entry.restart_age))};
   }
-  const RateController& controller = uplink_.rate_controller;
-  PacketClass packet_class = stream_ == StreamKind::kMain
-                                 ? controller.get_main_class(entry.is_refresh() && !entry.is_demoted)
-                                 : controller.get_substream_class();
-  if (entry.is_in_gop_head && !entry.is_refresh()) packet_class = controller.get_gop_head_class();
-  const Duration bid = entry.stale_picture_age ? kMinRefreshBid + *entry.stale_picture_age / 2 : packet_class.bid;
+  PacketClass packet_class = uplink_.scheduler.classify_job(entry.job);
   // Relays serve the oldest packet first, but cannot see that a resent block is nearer its deadline.
-  packet_class.bid = std::chrono::floor<Bid>(std::clamp<Duration>(bid + entry.restart_age, 0us, Bid::max()));
+  packet_class.bid =
+      std::chrono::floor<Bid>(std::clamp<Duration>(packet_class.bid + entry.restart_age, 0us, Bid::max()));
   return packet_class;
 }
 
@@ -131,8 +129,6 @@ void LiveSender::handle_feedback(MonotonicTime now, GatewayId gateway, const Fee
 void LiveSender::confirm_block(MonotonicTime now, GatewayId gateway, Entry& entry) {
   // Karn's rule: a repaired block gives no sample.
   if (entry.repair_time == kDistantPast) timer_.add_sample(now - entry.complete_time);
-  if (entry.restart_age == 0us && entry.complete_time != kNever)
-    tail_repair_.add_confirmation_delay(now - entry.complete_time);
   report_final_count(entry);
   const BlockHeader& header = entry.header;
   if (header.is_keyframe || header.capture_time < picture_time_ + kMinHoleDuration) {
@@ -141,7 +137,7 @@ void LiveSender::confirm_block(MonotonicTime now, GatewayId gateway, Entry& entr
   entry.is_confirmed = true;
   entry.gateway = gateway;
   entry.confirmation_time = now;
-  if (is_in_long_gop(entry) && uplink_.rate_controller.may_resend_confirmed_blocks())
+  if (is_in_long_gop(entry) && uplink_.scheduler.may_resend_confirmed_blocks())
     entry.confirmed_block = std::move(entry.block);
   entry.block.reset();
 }
@@ -196,7 +192,7 @@ MonotonicTime LiveSender::poll(MonotonicTime now) {
 // Blocks that complete in quick succession would overtake each other: those of a backlog or a restart, and a small one.
 MonotonicTime LiveSender::compute_hold_time(const Entry& entry, const Entry* previous) {
   if (!previous || !previous->block || entry.block.value().get_plan().is_paced()) return kDistantPast;
-  if (entry.stale_picture_age > kFrozenPictureAge) return kDistantPast;
+  if (entry.job.stale_picture_age > kFrozenPictureAge) return kDistantPast;
   const MonotonicTime limit = entry.header.capture_time + kMaxHoldAge;
   if (previous->complete_time == kNever) return limit;
   // A larger block needs longer on the route.
@@ -215,14 +211,14 @@ MonotonicTime LiveSender::send_symbols(MonotonicTime now, Entry& entry, const En
   if (block.has_sent_source_symbols() && entry.complete_time == kNever) {
     const Duration timeout = timer_.get_timeout();
     entry.complete_time = now;
-    entry.probe_time = now + (entry.is_refresh() ? kRefreshProbeDelay : timeout);
+    entry.probe_time = now + (entry.job.is_refresh() ? kRefreshProbeDelay : timeout);
     // A paced block has no limit, since its confirmation is often lost.
-    const Duration max_timeout =
-        block.get_plan().is_paced() ? timeout : uplink_.rate_controller.get_max_confirmation_timeout();
+    const Duration max_timeout = block.get_plan().is_paced() ? timeout : kMaxConfirmationTimeout;
     entry.overdue_time = std::min(entry.overdue_time, now + std::min(timeout, max_timeout));
     if (stream_ == StreamKind::kMain && !block.get_plan().is_paced()) {
       entry.tail_schedule =
-          tail_repair_.plan_repair(now, block.count_source_symbols(), uplink_.gateway_client.get_route().routing_cost);
+          plan_tail_repair(now, block.count_source_symbols(), uplink_.gateway_client.get_route().base_round_trip,
+                           uplink_.allocation.get_spare_share());
     }
   }
   if (block.is_finished()) report_sent(entry);
@@ -242,12 +238,16 @@ MonotonicTime LiveSender::send_tail_repair(MonotonicTime now, Entry& entry) {
 
 // The observer gets a block's count once it is final.
 void LiveSender::report_sent(Entry& entry) {
-  if (stream_ != StreamKind::kMain || entry.is_reported) return;
+  if (entry.is_reported) return;
   const OutgoingBlock& block = entry.block.value();
   const auto sent_count = static_cast<int>(block.get_sent_count() + entry.reserve_sent_count);
-  uplink_.redundancy.record_sent(entry.header.id, sent_count, block.get_plan(),
-                                 uplink_.rate_controller.may_expire_video());
   entry.is_reported = entry.reserve_ratio <= 0;
+  if (entry.is_reported) {
+    const double ratio = std::max(1.0, sent_count / static_cast<double>(block.count_source_symbols()));
+    send_ratio_ += (ratio - send_ratio_) / kSendRatioBlockCount;
+  }
+  if (stream_ != StreamKind::kMain) return;
+  uplink_.redundancy.record_sent(entry.header.id, sent_count, block.get_plan(), uplink_.scheduler.may_expire_video());
   if (!entry.is_reported) return;
   observer_.on_sent(entry.header.id, static_cast<int>(block.count_source_symbols()), sent_count, false);
 }
@@ -264,7 +264,7 @@ bool LiveSender::can_arrive(MonotonicTime now, MonotonicTime capture_time, Durat
 // Whether the rest of a long GOP depends on the block, which is then worth repairing after it has ceased to be live.
 bool LiveSender::is_in_long_gop(const Entry& entry) const {
   return stream_ == StreamKind::kMain && entry.header.id.sequence >= keyframe_sequence_ &&
-         uplink_.rate_controller.has_long_gop();
+         uplink_.scheduler.has_long_gop();
 }
 
 Duration LiveSender::get_max_repair_age(const Entry& entry) const {
@@ -272,16 +272,18 @@ Duration LiveSender::get_max_repair_age(const Entry& entry) const {
 }
 
 bool LiveSender::may_repair(MonotonicTime now, const Entry& entry, bool is_small) const {
-  const RateController& controller = uplink_.rate_controller;
+  const SendScheduler& scheduler = uplink_.scheduler;
   // A keyframe of the main stream is so large that its repair would prolong the congestion, unless little is missing.
-  if ((entry.is_refresh() || entry.is_in_gop_head) && (is_small || stream_ == StreamKind::kSubstream)) {
-    return controller.is_repair_enabled() &&
+  is_small = is_small || (entry.job.is_refresh() && stream_ == StreamKind::kSubstream);
+  if (is_small && (entry.job.is_refresh() || entry.job.prevents_long_freeze())) {
+    return scheduler.may_repair(entry.job, is_small) &&
            can_arrive(now, entry.header.capture_time, is_in_long_gop(entry) ? kMaxCatchUpAge : kMaxReleaseAge);
   }
   // The GOP has already broken, and the repair would pass the keyframe that ends the freeze.
   const bool is_frozen = picture_time_ != kDistantPast && now - picture_time_ > kMaxRepairAge;
-  if (is_frozen && controller.is_congested() && !controller.has_substream() && !entry.header.is_keyframe) return false;
-  return controller.may_repair(is_small) && can_arrive(now, entry.header.capture_time, get_max_repair_age(entry));
+  if (is_frozen && scheduler.is_congested() && !scheduler.has_substream() && !entry.header.is_keyframe) return false;
+  return scheduler.may_repair(entry.job, is_small) &&
+         can_arrive(now, entry.header.capture_time, get_max_repair_age(entry));
 }
 
 // After a change of primary, a block stays with a gateway that still works.
@@ -299,7 +301,7 @@ void LiveSender::send_reserve_symbols(MonotonicTime now, Entry& entry) {
   OutgoingBlock& block = entry.block.value();
   if (entry.reserve_ratio <= 0 || !block.is_finished() || now < entry.overdue_time) return;
   if (can_arrive(now, entry.header.capture_time, get_max_repair_age(entry))) {
-    if (uplink_.rate_controller.is_congested()) return;
+    if (uplink_.scheduler.is_congested()) return;
     entry.reserve_sent_count =
         static_cast<std::size_t>(std::ceil(entry.reserve_ratio * static_cast<double>(block.count_source_symbols())));
     block.send_repair_symbols(entry.reserve_sent_count, make_sink(now, entry));
@@ -334,15 +336,14 @@ void LiveSender::repair_block(MonotonicTime now, Entry& entry, std::size_t recei
 // A small repair passes the queues in which the missing symbols are waiting.
 bool LiveSender::send_repair(MonotonicTime now, Entry& entry, std::size_t symbol_count) {
   OutgoingBlock& block = entry.block.value();
-  const RateController& controller = uplink_.rate_controller;
   const bool is_small =
       static_cast<double>(symbol_count - 1) < kSmallRepairShare * static_cast<double>(block.count_source_symbols());
   if (!may_repair(now, entry, is_small)) return false;
-  block.send_repair_symbols(
-      symbol_count,
-      uplink_.make_sink(now, entry.gateway,
-                        is_small && !entry.is_refresh() ? controller.get_main_class(true) : get_packet_class(entry),
-                        sent_bytes_));
+  block.send_repair_symbols(symbol_count, uplink_.make_sink(now, entry.gateway,
+                                                            is_small && !entry.job.is_refresh()
+                                                                ? PacketClass{.priority = Priority::kEssential}
+                                                                : get_packet_class(entry),
+                                                            sent_bytes_));
   return true;
 }
 
@@ -355,7 +356,7 @@ void LiveSender::restart_block(MonotonicTime now, Entry& entry) {
 }
 
 void LiveSender::update_break_time(MonotonicTime now, const Entry& entry, std::optional<MonotonicTime>& break_time) {
-  if (entry.is_confirmed) {
+  if (entry.is_confirmed || (entry.ends_shedding && now < entry.overdue_time)) {
     if (entry.header.is_keyframe) break_time.reset();
   } else if (!break_time && now >= entry.overdue_time) {
     break_time = entry.header.capture_time;

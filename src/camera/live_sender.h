@@ -21,12 +21,8 @@ class LiveSender {
     std::size_t estimated_media_size = 0;
     // When the last frame is expected.
     MonotonicTime close_time;
-    // Set for a refresh keyframe, which replaces a stale picture of this age. It outbids other essential video. That of
-    // a substream is repaired on a congested route too.
-    std::optional<Duration> stale_picture_age;
+    SendJob job;
     bool has_provisional_date = false;
-    // A refresh keyframe that is not sent as essential video.
-    bool is_demoted = false;
   };
   // Requires a primary gateway, and that the previous block has had its last segment.
   void open_block(MonotonicTime now, const Opening& opening);
@@ -48,13 +44,13 @@ class LiveSender {
   [[nodiscard]] bool has_overdue_block(MonotonicTime now) const;
   // How long the oldest unconfirmed block has waited, of those after the last skipped block or confirmed keyframe.
   [[nodiscard]] Duration get_confirmation_wait(MonotonicTime now) const;
-  // The measured time within which this route confirms a block. On a long route, blocks are overdue sooner.
-  [[nodiscard]] Duration get_confirmation_timeout() const { return timer_.get_timeout(); }
+  // The recent delay of confirmations.
+  [[nodiscard]] Duration get_confirmation_delay() const { return timer_.get_mean_delay(); }
   // Whether a block that was captured at `capture_time` and is sent now is likely to arrive within `max_age`.
   [[nodiscard]] bool can_arrive(MonotonicTime now, MonotonicTime capture_time, Duration max_age) const;
   // Where the newest confirmed block ends that viewers can decode.
   [[nodiscard]] MonotonicTime get_picture_time() const { return picture_time_; }
-  // Of the newest block that was sent.
+  // The recent blocks' symbols per source symbol, without repairs on request.
   [[nodiscard]] double get_send_ratio() const { return send_ratio_; }
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
@@ -65,9 +61,9 @@ class LiveSender {
     std::optional<OutgoingBlock> block;
     // Once the block is confirmed, the gateway that has done so.
     GatewayId gateway = 0;
-    std::optional<Duration> stale_picture_age;
-    bool is_demoted = false;
-    bool is_in_gop_head = false;
+    SendJob job;
+    // The break before it was no failure, so it ends without waiting for the confirmation.
+    bool ends_shedding = false;
     // CodingPlan::reserve_ratio until those symbols have been sent or cancelled.
     double reserve_ratio = 0;
     std::size_t reserve_sent_count = 0;
@@ -86,9 +82,7 @@ class LiveSender {
     MonotonicTime repair_time = kDistantPast;
     // The block's age at its last restart.
     Duration restart_age{};
-    TailRepair::Schedule tail_schedule;
-
-    [[nodiscard]] bool is_refresh() const { return stale_picture_age.has_value(); }
+    TailRepair tail_schedule;
   };
 
   Entry make_entry(MonotonicTime now, const Opening& opening, const Entry* previous);
@@ -119,7 +113,6 @@ class LiveSender {
   Uplink& uplink_;
   Observer& observer_;
   ConfirmationTimer timer_;
-  TailRepair tail_repair_;
   // Oldest first.
   std::deque<Entry> entries_;
   // find_break_time() for the entries that have been removed.

@@ -3,13 +3,6 @@
 #include "fountain/code.h"
 
 namespace ridgeline {
-namespace {
-
-using Admission = RateController::Admission;
-
-constexpr double kRateTimeConstantSeconds = 8;
-
-}  // namespace
 
 MainStream::MainStream(const NodeContext& context, std::unique_ptr<VideoSource> source, Uplink& uplink,
                        FootageStore& store)
@@ -30,13 +23,13 @@ MonotonicTime MainStream::poll(MonotonicTime now) {
 void MainStream::send_unsent_blocks(MonotonicTime now) {
   if (!unsent_blocks_ || unsent_blocks_->empty()) return;
   if (now - unsent_blocks_->front().header.capture_time > kMaxCatchUpAge) return unsent_blocks_.reset();
-  const RateController& controller = uplink_.rate_controller;
-  if (store_.get_epoch() == 0 || !uplink_.gateway_client.is_connected() || controller.is_congested()) return;
+  const SendScheduler& scheduler = uplink_.scheduler;
+  if (store_.get_epoch() == 0 || !uplink_.gateway_client.is_connected() || scheduler.is_congested()) return;
   const Duration gop_duration = capture.get_builder().get_gop_duration();
   const Duration keyframe_wait =
       gop_duration > 0us ? unsent_blocks_->front().header.capture_time + gop_duration - now : Duration::max();
-  if (!controller.is_catch_up_needed(keyframe_wait)) return unsent_blocks_.reset();
-  uplink_.rate_controller.record_catch_up(now);
+  if (!scheduler.is_catch_up_needed(keyframe_wait)) return unsent_blocks_.reset();
+  uplink_.scheduler.record_catch_up(now);
   for (Block& block : *unsent_blocks_) {
     if (block.header.id.epoch == 0) store_.label_pending_block(block);
     sender.send_skipped_block(now, block);
@@ -51,8 +44,8 @@ std::optional<MonotonicTime> MainStream::find_break_time(MonotonicTime now) cons
 
 std::optional<GapCause> MainStream::find_pause_cause(MonotonicTime now) const {
   if (const std::optional<GapCause> cause = capture.find_pause_cause(now)) return cause;
-  const RateController& controller = uplink_.rate_controller;
-  if (controller.is_shedding() || controller.is_congested()) return GapCause::kCongestion;
+  const SendScheduler& scheduler = uplink_.scheduler;
+  if (scheduler.is_shedding() || scheduler.is_congested()) return GapCause::kCongestion;
   // This counts only if blocks do go missing, which a rising latency causes before the next status.
   return capture.find_latency_cause(now);
 }
@@ -60,27 +53,21 @@ std::optional<GapCause> MainStream::find_pause_cause(MonotonicTime now) const {
 // When shedding starts, the block ends early, so the frames that have been sent are not wasted.
 bool MainStream::handle_frame(MonotonicTime now, const CapturedFrame& frame) {
   const GatewayClient& client = uplink_.gateway_client;
-  admission_.reset();
-  if (frame.frame.is_keyframe) uplink_.rate_controller.start_gop(frame.capture_time);
-  if (store_.get_epoch() == 0 || !client.get_primary()) {
-    uplink_.rate_controller.record_outage();
-  } else {
-    admission_ = uplink_.rate_controller.admit_main_frame(now, frame.frame.is_keyframe);
-    // The last price of a route that has failed explains nothing.
-    if (admission_ == Admission::kShed && !client.is_connected()) admission_.reset();
-  }
-  return !skip_cause_ && (uplink_.rate_controller.is_shedding() || !sender.has_room(frame.frame));
-}
-
-bool MainStream::is_refresh_admitted() const {
-  return admission_ == Admission::kSendEssential || admission_ == Admission::kSendDemoted;
+  SendScheduler& scheduler = uplink_.scheduler;
+  if (frame.frame.is_keyframe) scheduler.start_gop(frame.capture_time);
+  has_route_ = store_.get_epoch() != 0 && client.get_primary();
+  if (!has_route_) scheduler.record_outage();
+  job_ = has_route_ ? scheduler.admit_main_frame(now, frame.capture_time, frame.frame.is_keyframe) : std::nullopt;
+  // The last queue of a route that has failed explains nothing.
+  has_route_ = has_route_ && client.is_connected();
+  return !skip_cause_ && (scheduler.is_shedding() || !sender.has_room(frame.frame));
 }
 
 // Without the frames after it, a refresh keyframe needs less airtime and is complete sooner.
 bool MainStream::needs_own_block(const CapturedFrame& /*frame*/) const {
-  const RateController& controller = uplink_.rate_controller;
+  const SendScheduler& scheduler = uplink_.scheduler;
   const bool follows_shedding = skip_cause_ == GapCause::kCongestion;
-  return is_refresh_admitted() && (follows_shedding || controller.is_shedding() || controller.is_congested());
+  return job_ && job_->is_refresh() && (follows_shedding || scheduler.is_shedding() || scheduler.is_congested());
 }
 
 void MainStream::open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) {
@@ -101,21 +88,18 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
   header_ = header;
 
   skip_cause_.reset();
-  if (!admission_) skip_cause_ = GapCause::kNoRoute;
-  if (admission_ == Admission::kShed) skip_cause_ = GapCause::kCongestion;
+  if (!job_) skip_cause_ = has_route_ ? GapCause::kCongestion : GapCause::kNoRoute;
   // After a stall, frames that cannot arrive in time are left to backfill, which is paced.
   if (now - header.capture_time >= kLiveDeadline) skip_cause_ = GapCause::kCameraSilent;
   if (header.is_keyframe) unsent_blocks_.emplace();
   if (skip_cause_ && skip_cause_ != GapCause::kNoRoute) unsent_blocks_.reset();
   if (skip_cause_) return sender.skip_block(header);
   const BlockBuilder& builder = capture.get_builder();
-  LiveSender::Opening opening{.header = header,
-                              .estimated_media_size = builder.estimate_final_size(),
-                              .close_time = builder.get_planned_close_time(),
-                              .has_provisional_date = store_.needs_backfill(now, header),
-                              .is_demoted = admission_ == Admission::kSendDemoted};
-  if (is_refresh_admitted()) opening.stale_picture_age = header.capture_time - sender.get_picture_time();
-  sender.open_block(now, opening);
+  sender.open_block(now, {.header = header,
+                          .estimated_media_size = builder.estimate_final_size(),
+                          .close_time = builder.get_planned_close_time(),
+                          .job = job_.value(),
+                          .has_provisional_date = store_.needs_backfill(now, header)});
 }
 
 void MainStream::append_segment(const MediaSegment& segment) {
@@ -128,9 +112,6 @@ void MainStream::close_block(MonotonicTime now, SharedBytes media) {
   ++sequence_;
   const std::size_t size = media.size();
   captured_bytes_ += size;
-  const double duration_s = to_seconds(header_.duration);
-  bytes_per_second_ +=
-      (static_cast<double>(size) - bytes_per_second_ * duration_s) / (kRateTimeConstantSeconds + duration_s);
   if (skip_cause_ && unsent_blocks_) unsent_blocks_->push_back({header_, media});
   store_.add_block(now, {header_, std::move(media)}, !skip_cause_);
   if (!skip_cause_) return skipped_counts_.clear();

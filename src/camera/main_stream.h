@@ -22,7 +22,6 @@ class MainStream final : private StreamCapture::Listener {
   [[nodiscard]] std::optional<GapCause> find_pause_cause(MonotonicTime now) const;
   // That of the block that is filling, or else of the next one.
   [[nodiscard]] std::uint32_t get_sequence() const { return sequence_; }
-  [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   [[nodiscard]] std::uint64_t get_captured_bytes() const { return captured_bytes_; }
 
   StreamCapture capture;
@@ -35,14 +34,14 @@ class MainStream final : private StreamCapture::Listener {
   void append_segment(const MediaSegment& segment) override;
   void close_block(MonotonicTime now, SharedBytes media) override;
   void send_unsent_blocks(MonotonicTime now);
-  [[nodiscard]] bool is_refresh_admitted() const;
 
   Observer& observer_;
   Uplink& uplink_;
   FootageStore& store_;
   std::uint32_t sequence_;
-  // For the newest frame. Empty if it has no route.
-  std::optional<RateController::Admission> admission_;
+  // Of the newest frame. Empty if it is shed or has no route.
+  std::optional<SendJob> job_;
+  bool has_route_ = false;
   // Of the block that is filling.
   BlockHeader header_;
   // Why that block is not sent.
@@ -51,7 +50,6 @@ class MainStream final : private StreamCapture::Listener {
   std::map<GapCause, std::uint64_t> skipped_counts_;
   // The current GOP's blocks that had no route. Empty if sending them would not let viewers decode the rest.
   std::optional<std::vector<Block>> unsent_blocks_;
-  double bytes_per_second_ = 1.5e6 / 8;
   std::uint64_t captured_bytes_ = 0;
 };
 

@@ -68,8 +68,8 @@ std::size_t OutgoingBlock::count_due_symbols(MonotonicTime now, bool is_held) {
   return std::min(available_count, (count_planned_symbols() - sent_count_ + interval_count / 2) / interval_count);
 }
 
-void OutgoingBlock::send_due_symbols(MonotonicTime now, bool is_held, const SymbolSink& sink) {
-  const std::size_t end_id = sent_count_ + count_due_symbols(now, is_held);
+void OutgoingBlock::send_due_symbols(MonotonicTime now, bool is_held, const SymbolSink& sink, std::size_t max_count) {
+  const std::size_t end_id = sent_count_ + std::min(count_due_symbols(now, is_held), max_count);
   const ByteView sealed = sealer_.get_sealed();
   for (; sent_count_ < end_id && sent_count_ * plan_.symbol_size < sealed.size(); ++sent_count_) {
     const ByteView rest = sealed.subspan(sent_count_ * plan_.symbol_size);

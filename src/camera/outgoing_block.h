@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 
 #include "camera/coding_plan.h"
 #include "wire/sealed_block.h"
@@ -17,7 +18,8 @@ class OutgoingBlock {
 
   void append_segment(const MediaSegment& segment, std::size_t estimated_media_size, const BurstPolicy& policy);
   // Sends the symbols that are due. `is_held` keeps back the last source symbol, so that the block cannot decode yet.
-  void send_due_symbols(MonotonicTime now, bool is_held, const SymbolSink& sink);
+  void send_due_symbols(MonotonicTime now, bool is_held, const SymbolSink& sink,
+                        std::size_t max_count = std::numeric_limits<std::size_t>::max());
   // Sends symbols that have not been sent before. Requires is_finished().
   void send_repair_symbols(std::size_t count, const SymbolSink& sink);
   // Makes the source symbols due again.

@@ -9,6 +9,8 @@ constexpr Duration kSourceSilenceTimeout = 1s;
 constexpr Duration kMaxNormalLatency = kLiveDeadline / 2;
 // With a higher latency, a block is too old by the time that it has filled.
 constexpr Duration kMaxSourceLatency = kMaxReleaseAge - kBlockDuration;
+// Longer than a usual GOP.
+constexpr double kRateMemorySeconds = 6;
 
 }  // namespace
 
@@ -43,6 +45,10 @@ void StreamCapture::add_frame(MonotonicTime now, const CapturedFrame& frame) {
   end_time_ = frame.capture_time + frame.duration;
   due_time_ = now + frame.duration;
   is_age_unverified_ = frame.is_age_unverified;
+  if (frame.frame.is_keyframe) gop_start_time_ = frame.capture_time;
+  const double decay = kRateMemorySeconds / (kRateMemorySeconds + to_seconds(frame.duration));
+  recent_bytes_ = decay * recent_bytes_ + static_cast<double>(frame.frame.data.size());
+  recent_duration_s_ = decay * recent_duration_s_ + to_seconds(frame.duration);
   const bool opens_block = !builder_.is_open();
   const ByteView record = builder_.add_frame(now, frame, listener_.needs_own_block(frame) ? 0us : kBlockDuration);
   if (opens_block) listener_.open_block(now, builder_.get_header(), frame);

@@ -38,6 +38,12 @@ class StreamCapture {
   [[nodiscard]] bool is_age_unverified() const { return is_age_unverified_; }
   // Where the newest frame ends, or the boot time.
   [[nodiscard]] MonotonicTime get_end_time() const { return end_time_; }
+  // The mean over the last several seconds.
+  [[nodiscard]] double get_bytes_per_second() const {
+    return recent_duration_s_ > 0 ? recent_bytes_ / recent_duration_s_ : 0;
+  }
+  // That of the newest keyframe.
+  [[nodiscard]] MonotonicTime get_gop_start_time() const { return gop_start_time_; }
   // Empty while the source delivers frames that are recent enough for their blocks to be live.
   [[nodiscard]] std::optional<GapCause> find_pause_cause(MonotonicTime now) const;
   // Empty unless the newest frame's age takes over half of kLiveDeadline, as it does in every pause.
@@ -55,6 +61,10 @@ class StreamCapture {
   // When the next frame is expected to arrive.
   MonotonicTime due_time_;
   bool is_age_unverified_ = false;
+  MonotonicTime gop_start_time_ = kNever;
+  // Sums that decay.
+  double recent_bytes_ = 0;
+  double recent_duration_s_ = 0;
 };
 
 }  // namespace ridgeline

@@ -64,9 +64,9 @@ void Substream::send_block(MonotonicTime now, RecentBlock& block) {
   const bool is_closed = block.segments.back().is_last;
   std::size_t size = is_closed ? 0 : builder.estimate_final_size();
   for (const MediaSegment& segment : block.segments) size += is_closed ? segment.records.size() : 0;
-  LiveSender::Opening opening{header, size, is_closed ? now : builder.get_planned_close_time()};
+  LiveSender::Opening opening{header, size, is_closed ? now : builder.get_planned_close_time(), {.is_essential = true}};
   const Duration picture_age = compute_picture_age(header.capture_time);
-  if (header.is_keyframe && picture_age > kStalePictureAge) opening.stale_picture_age = picture_age;
+  if (header.is_keyframe && picture_age > kStalePictureAge) opening.job.stale_picture_age = picture_age;
   sender.open_block(now, opening);
   for (const MediaSegment& segment : block.segments) sender.append_segment(segment, size);
   block.segments.clear();

@@ -7,7 +7,8 @@ Uplink::Uplink(const NodeContext& context, const MeshConfig& config, const Key& 
     : mesh(context, config, std::move(packet_handler)),
       gateway_client(context, camera_key, config.protocol, mesh),
       redundancy(config.protocol),
-      rate_controller(config.protocol, mix_seed(static_cast<std::uint64_t>(context.boot_id), 2)),
+      allocation(parse_switches(config.protocol).allocation == Switches::Allocation::kGateway),
+      scheduler(config.protocol, mix_seed(static_cast<std::uint64_t>(context.boot_id), 2)),
       self_(context.id),
       boot_id_(context.boot_id),
       camera_key_(camera_key) {}

@@ -2,8 +2,8 @@
 
 #include "camera/gateway_client.h"
 #include "camera/outgoing_block.h"
-#include "camera/rate_controller.h"
 #include "camera/redundancy_controller.h"
+#include "camera/send_scheduler.h"
 
 namespace ridgeline {
 
@@ -22,7 +22,8 @@ class Uplink {
   MeshNode mesh;
   GatewayClient gateway_client;
   RedundancyController redundancy;
-  RateController rate_controller;
+  CameraAllocation allocation;
+  SendScheduler scheduler;
 
  private:
   NodeId self_;

@@ -25,6 +25,7 @@ class Forwarder {
 
   // How long a packet that is queued now would wait in the Scheduler and the radio.
   [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const;
+  [[nodiscard]] ShortageLevels get_shortage() const { return scheduler_.get_shortage(); }
   // See LinkSender::set_node_delay().
   [[nodiscard]] Duration compute_node_delay() const;
   void visit_metrics(const MetricVisitor& visitor) const;

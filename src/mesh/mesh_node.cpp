@@ -106,7 +106,7 @@ MonotonicTime MeshNode::update_routes(MonotonicTime now) {
     reprice_time_ = now + kRepriceInterval;
     for (Route& route : routes) {
       if (!route.is_reachable()) continue;
-      router_.update_costs(route, load_, links_.get_pacer(), shortage_);
+      router_.update_costs(route, load_, links_.get_pacer(), forwarder_.get_shortage());
       if (self_.role == Role::kGateway) route.surcharge_m = uplink_surcharge_m_;
     }
     beacon_scheduler_.announce_changes(now, routes);

@@ -67,8 +67,6 @@ class MeshNode : public Node, private LinkLayer::Listener {
   BeaconScheduler beacon_scheduler_;
   LoadMeter load_;
   Forwarder forwarder_;
-  // Of this node alone.
-  ShortageLevels shortage_;
   float uplink_surcharge_m_ = 0;
   // The longest wait in the socket since the last poll.
   Duration socket_delay_{};

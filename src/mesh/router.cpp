@@ -200,6 +200,7 @@ void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& 
   double weighted_price_s = 0;
   double weighted_cpu_delay_s = 0;
   double weighted_surcharge_m = 0;
+  double weighted_round_trip_s = 0;
   double weighted_live_shortage = 0;
   double weighted_backfill_shortage = 0;
   for (const Candidate& candidate : get_candidates(route.gateway)) {
@@ -208,6 +209,8 @@ void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& 
     const RouteAdvertisement& offer = *candidate.neighbor->find_route(route.gateway);
     const double weight = candidate.weight * std::exp(-double{offer.load_cost});
     total_score += candidate.weight;
+    weighted_round_trip_s +=
+        candidate.weight * to_seconds(offer.base_round_trip + candidate.neighbor->sender.get_base_round_trip());
     total_weight += weight;
     total_routing_weight += candidate.weight * std::exp(-double{offer.routing_cost});
     const double price_weight = candidate.weight * std::exp(-kPriceCostWeight * offer.routing_cost);
@@ -224,6 +227,7 @@ void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& 
   };
   route.shortage = {combine_levels(own_shortage.live, weighted_live_shortage),
                     combine_levels(own_shortage.backfill, weighted_backfill_shortage)};
+  route.base_round_trip = from_seconds(weighted_round_trip_s / total_score);
   route.surcharge_m = static_cast<float>(weighted_surcharge_m / total_price_weight);
   route.price = std::max(0us, own_load.get_price() - kFreeDelay) + from_seconds(weighted_price_s / total_price_weight);
   route.cpu_delay = own_load.get_cpu_delay() + from_seconds(weighted_cpu_delay_s / total_price_weight);

@@ -8,6 +8,8 @@ namespace {
 
 // An older packet's block can no longer be in time, and sending it would delay one that can.
 constexpr Duration kMaxVideoAge = 1500ms;
+// Nobody waits for backfill, and one missing packet voids its block. Its camera slows down long before this.
+constexpr Duration kMaxBackfillAge = 3s;
 // Covers a series of long fades, and fits into a packet's age field.
 constexpr Duration kMaxLateVideoAge = 8s;
 // A status or sequence request that waits longer has no route, and soon a successor. Those of an outage would take a
@@ -21,9 +23,9 @@ constexpr auto is_later = [](const auto& left, const auto& right) {
   return std::tie(left.rank, left.arrival_index) > std::tie(right.rank, right.arrival_index);
 };
 
-std::size_t count_delaying_bytes(const Packet& packet) {
-  return packet.header.kind == PacketKind::kBackfill ? 0 : packet.get_airtime_bytes();
-}
+bool is_backfill(const Packet& packet) { return packet.header.kind == PacketKind::kBackfill; }
+
+std::size_t count_delaying_bytes(const Packet& packet) { return is_backfill(packet) ? 0 : packet.get_airtime_bytes(); }
 
 // Watched video differs from the rest only by its bids. The other classes are further apart than any packet's age.
 MonotonicTime compute_rank(const Packet& packet) {
@@ -42,6 +44,7 @@ std::size_t Scheduler::drop_packets(MonotonicTime now, const Predicate& should_d
     packet_count_ -= std::erase_if(destination.heap, [&](const Entry& entry) {
       if (!should_drop(entry)) return false;
       airtime_bytes_ -= count_delaying_bytes(*entry.packet);
+      backfill_count_ -= is_backfill(*entry.packet) ? 1 : 0;
       if (entry.packet->header.kind == PacketKind::kVideo) drop_time_ = now;
       return true;
     });
@@ -55,6 +58,7 @@ void Scheduler::push(MonotonicTime now, PacketPointer packet) {
   if (destination == destinations_.end()) destination = destinations_.insert(destination, {packet->header.gateway});
   ++packet_count_;
   airtime_bytes_ += count_delaying_bytes(*packet);
+  if (is_backfill(*packet) && backfill_count_++ == 0) backfill_push_time_ = now;
   const MonotonicTime rank = compute_rank(*packet);
   destination->heap.push_back({rank, arrival_count_++, std::move(packet), now});
   std::ranges::push_heap(destination->heap, is_later);
@@ -75,6 +79,10 @@ void Scheduler::drop_last_packets(MonotonicTime now) {
 PacketPointer Scheduler::pop_first(Destination& destination) {
   std::ranges::pop_heap(destination.heap, is_later);
   PacketPointer packet = std::move(destination.heap.back().packet);
+  if (is_backfill(*packet)) {
+    --backfill_count_;
+    backfill_push_time_ = destination.heap.back().push_time;
+  }
   destination.heap.pop_back();
   --packet_count_;
   airtime_bytes_ -= count_delaying_bytes(*packet);
@@ -89,6 +97,7 @@ void Scheduler::drop_expired_packets(MonotonicTime now, bool keeps_late_video) {
     const bool is_repeated =
         packet.header.kind == PacketKind::kStatus || packet.header.kind == PacketKind::kSequenceRequest;
     if (is_repeated && !keeps_late_video && now - entry.push_time > kMaxRepeatedPacketWait) return true;
+    if (is_backfill(packet)) return now - packet.origin_time > kMaxBackfillAge;
     if (keeps_late_video && packet.header.kind == PacketKind::kVideo)
       return now - packet.origin_time > kMaxLateVideoAge;
     return classify_packet(packet.header) <= TrafficClass::kEssential ? packet.is_expired(now)
@@ -123,8 +132,18 @@ void Scheduler::record_batch(MonotonicTime now, double radio_bytes_per_second) {
   // Only a batch that left packets waiting, like the one before it, shows the rate. Otherwise nothing limits it.
   const bool is_limited = std::exchange(was_backlogged_, !empty()) && !empty();
   const double served_bytes = is_limited ? static_cast<double>(served_bytes_) : radio_bytes_per_second * elapsed_s;
-  served_bytes_ = 0;
+  const bool is_served = std::exchange(served_bytes_, 0) > 0;
   bytes_per_second_ += (served_bytes - bytes_per_second_ * elapsed_s) / (elapsed_s + to_seconds(kRateSmoothingTime));
+  live_queue_.add_sample(now, get_delay(), is_served);
+  backfill_queue_.add_sample(now, backfill_count_ > 0 ? now - backfill_push_time_ : 0us, is_served);
+}
+
+ShortageLevels Scheduler::get_shortage() const {
+  const auto to_level = [](const StandingQueue& queue) {
+    return static_cast<float>(to_seconds(std::min(queue.get_delay(), kLiveDeadline)) /
+                              to_seconds(kDelayPerShortageLevel));
+  };
+  return {to_level(live_queue_), to_level(backfill_queue_)};
 }
 
 Duration Scheduler::get_delay() const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "mesh/packet.h"
+#include "mesh/standing_queue.h"
 
 namespace ridgeline {
 
@@ -33,6 +34,8 @@ class Scheduler {
   // The time that the queued packets need, at the rate at which packets have been leaving, as in PIE (RFC 8033). That
   // rate reflects retries, full windows and a slow processor too. Backfill delays nothing else, and does not count.
   [[nodiscard]] Duration get_delay() const;
+  // The standing queues, from which cameras derive their rates.
+  [[nodiscard]] ShortageLevels get_shortage() const;
 
   [[nodiscard]] std::uint64_t get_dropped_count() const { return dropped_count_; }
   [[nodiscard]] std::uint64_t get_expired_count() const { return expired_count_; }
@@ -62,6 +65,11 @@ class Scheduler {
   std::vector<Destination> destinations_;
   std::size_t packet_count_ = 0;
   std::size_t airtime_bytes_ = 0;
+  std::size_t backfill_count_ = 0;
+  // When the backfill packet that left last was queued, or else the first one. No other has waited much longer.
+  MonotonicTime backfill_push_time_;
+  StandingQueue live_queue_;
+  StandingQueue backfill_queue_;
   // Of first transmissions, in the current batch.
   std::size_t served_bytes_ = 0;
   MonotonicTime batch_time_ = kDistantPast;

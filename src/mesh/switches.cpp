@@ -32,6 +32,7 @@ void parse_milliseconds(const std::string& name, const std::string& value, const
 void apply_switch(const std::string& name, const std::string& value, Switches& switches) {
   if (name == "forwarding") return parse_choice(name, value, {"priced", "greedy"}, switches.forwarding);
   if (name == "redundancy") return parse_choice(name, value, {"radio_loss", "total_loss"}, switches.redundancy);
+  if (name == "allocation") return parse_choice(name, value, {"gateway", "route"}, switches.allocation);
   if (name == "disabled_adaptation") {
     return parse_choice(name, value, {"none", "symbol_size", "repair_count", "burstiness", "pacing"},
                         switches.disabled_adaptation);

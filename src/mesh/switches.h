@@ -9,6 +9,7 @@ namespace ridgeline {
 struct Switches {
   enum class Forwarding { kPriced, kGreedy };
   enum class Redundancy { kRadioLoss, kTotalLoss };
+  enum class Allocation { kGateway, kRoute };
   enum class Adaptation { kNone, kSymbolSize, kRepairCount, kBurstiness, kPacing };
 
   // kGreedy always takes the best-scoring neighbor that answers. It gives the shortest routes, but overloads the relays
@@ -17,6 +18,9 @@ struct Switches {
   // kTotalLoss counts queue drops as loss too. It learns from every block, but can add load under congestion; use it
   // only to study that feedback loop (journal/mesh.md).
   Redundancy redundancy = Redundancy::kRadioLoss;
+  // kRoute leaves all of the mesh's queues to the cameras, so it needs no feedback. It shares a shortage less evenly
+  // and follows a sudden one more slowly; use it only for comparison (journal/rate-allocation.md).
+  Allocation allocation = Allocation::kGateway;
   // Turns off one way in which a camera without link retries adapts to loss. kPacing cuts latency,
   // but each value costs airtime or blocks; use them only to measure an adaptation's gain (journal/redundancy.md).
   Adaptation disabled_adaptation = Adaptation::kNone;

@@ -27,7 +27,7 @@ void read_list_size(ByteReader& reader, std::size_t max_size, std::vector<Item>&
 }
 
 // A message ends with any number of extensions, each a type, a size and that many bytes.
-enum class ExtensionType : std::uint8_t { kUnused, kArchiveLookup, kUnsavedBackfill };
+enum class ExtensionType : std::uint8_t { kUnused, kArchiveLookup, kRateAllocation = 3 };
 
 void write_extension_prefix(ByteWriter& writer, ExtensionType type, std::size_t size_bytes) {
   writer.write(type);
@@ -42,6 +42,16 @@ std::optional<ByteReader> find_extension(ByteReader reader, ExtensionType expect
     if (type == expected_type) return ByteReader(content);
   }
 }
+
+constexpr double kRateStepsPerDoubling = 2048;
+constexpr double kStepsPerShortage = 4096;
+
+// In two bytes, up to 4 GB/s.
+void write_rate(ByteWriter& writer, double bytes_per_second) {
+  writer.write(std::min<long>(std::lround(kRateStepsPerDoubling * std::log2(1 + bytes_per_second)), 0xFFFF), 2);
+}
+
+double read_rate(ByteReader& reader) { return std::exp2(reader.read<std::uint16_t>() / kRateStepsPerDoubling) - 1; }
 
 constexpr std::uint32_t kBitmapSize = std::numeric_limits<decltype(Confirmations::bitmap)>::digits;
 
@@ -115,6 +125,12 @@ Bytes encode_status(const StatusMessage& status) {
     write_extension_prefix(writer, ExtensionType::kArchiveLookup, sizeof(std::uint64_t));
     writer.write(status.archive_query->to_number());
   }
+  if (status.is_primary) {
+    write_extension_prefix(writer, ExtensionType::kRateAllocation, 6);
+    write_rate(writer, status.demand.main_bytes_per_second);
+    write_rate(writer, status.demand.floor_bytes_per_second);
+    writer.write(std::min<std::int64_t>(status.demand.queue_delay / 1ms, 0xFFFF), 2);
+  }
   return plaintext;
 }
 
@@ -142,13 +158,16 @@ std::optional<StatusMessage> decode_status(ByteView plaintext) {
     status.archive_query = BlockId::from_number(extension->read<std::uint64_t>());
     reader.require(extension->is_valid());
   }
+  if (auto extension = find_extension(reader, ExtensionType::kRateAllocation)) {
+    status.demand = {read_rate(*extension), read_rate(*extension), extension->read<std::uint16_t>() * 1ms};
+    reader.require(extension->is_valid());
+  }
   return reader.is_valid() ? std::optional(status) : std::nullopt;
 }
 
 Bytes encode_feedback(const FeedbackMessage& feedback) {
   RIDGELINE_CHECK(feedback.reports.size() <= kMaxReceptionReports && feedback.saved_ranges.size() <= kMaxSavedRanges &&
-                  feedback.overdue_blocks.size() <= kMaxOverdueBlocks &&
-                  feedback.unsaved_backfill.size() <= kMaxUnsavedBackfillBlocks);
+                  feedback.overdue_blocks.size() <= kMaxOverdueBlocks);
   Bytes plaintext;
   ByteWriter writer(plaintext);
   // Bit 2 makes a camera of 0.5.0 discard its pending blocks.
@@ -188,10 +207,10 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
     writer.write(answer->query.to_number());
     if (answer->header) write_block_header(writer, *answer->header);
   }
-  if (!feedback.unsaved_backfill.empty()) {
-    write_extension_prefix(writer, ExtensionType::kUnsavedBackfill,
-                           feedback.unsaved_backfill.size() * sizeof(std::uint64_t));
-    for (const BlockId block : feedback.unsaved_backfill) writer.write(block.to_number());
+  if (const auto& [shortage, backfill_rate] = feedback.grant; shortage > 0 || backfill_rate) {
+    write_extension_prefix(writer, ExtensionType::kRateAllocation, backfill_rate ? 4 : 2);
+    writer.write(std::lround(kStepsPerShortage * shortage), 2);
+    if (backfill_rate) write_rate(writer, *backfill_rate);
   }
   return plaintext;
 }
@@ -235,10 +254,10 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
     if (extension->get_remaining_size() > 0) answer.header = read_block_header(*extension);
     reader.require(extension->is_valid());
   }
-  if (auto extension = find_extension(reader, ExtensionType::kUnsavedBackfill)) {
-    feedback.unsaved_backfill.resize(
-        std::min(extension->get_remaining_size() / sizeof(std::uint64_t), kMaxUnsavedBackfillBlocks));
-    for (BlockId& block : feedback.unsaved_backfill) block = BlockId::from_number(extension->read<std::uint64_t>());
+  if (auto extension = find_extension(reader, ExtensionType::kRateAllocation)) {
+    feedback.grant.shortage = extension->read<std::uint16_t>() / kStepsPerShortage;
+    if (extension->get_remaining_size() > 0) feedback.grant.max_backfill_bytes_per_second = read_rate(*extension);
+    reader.require(extension->is_valid());
   }
   return reader.is_valid() ? std::optional(std::move(feedback)) : std::nullopt;
 }

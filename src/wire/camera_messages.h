@@ -53,6 +53,25 @@ struct ClockEcho {
   MonotonicTime camera_time;
 };
 
+// What a camera needs of its gateway's capacity.
+struct RateDemand {
+  // With repair symbols.
+  double main_bytes_per_second = 0;
+  // What the camera sends in place of its main stream: the substream, or refresh keyframes.
+  double floor_bytes_per_second = 0;
+  // The standing queue on its route.
+  Duration queue_delay{};
+};
+
+// What a gateway allows each of its cameras.
+struct RateGrant {
+  static constexpr double kMaxShortage = 10;
+
+  // An unwatched camera may send e times less of its main stream per unit.
+  double shortage = 0;
+  std::optional<double> max_backfill_bytes_per_second;
+};
+
 // Camera to gateway. The first one of a boot requests an epoch.
 struct StatusMessage {
   // Until the boot has an epoch, next_block.epoch is the last one that the camera's disk recalls.
@@ -78,6 +97,7 @@ struct StatusMessage {
   std::optional<BlockId> archive_query;
   // Of either stream. See CapturedFrame.
   bool is_age_unverified = false;
+  RateDemand demand;
 };
 
 Bytes encode_status(const StatusMessage& status);
@@ -123,7 +143,6 @@ struct SavedRange {
 inline constexpr std::size_t kMaxReceptionReports = 8;
 inline constexpr std::size_t kMaxSavedRanges = 8;
 inline constexpr std::size_t kMaxOverdueBlocks = 8;
-inline constexpr std::size_t kMaxUnsavedBackfillBlocks = 8;
 
 struct ArchiveAnswer {
   // As in StatusMessage::archive_query.
@@ -156,8 +175,7 @@ struct FeedbackMessage {
   // The gateway reaches too few writable archive nodes to save this camera's blocks.
   bool lacks_archive_quorum = false;
   std::optional<ArchiveAnswer> archive_answer;
-  // Backfilled blocks that the gateway has decoded, but that the archive has refused or not saved yet.
-  std::vector<BlockId> unsaved_backfill;
+  RateGrant grant;
   // Not encoded. The camera sets how much later than `gateway_utc` the gateway's time may be.
   Duration utc_uncertainty{};
 };

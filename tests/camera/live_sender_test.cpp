@@ -16,8 +16,8 @@ class LiveSenderTest : public testing::Test {
     set_conditions({});
   }
 
-  void set_conditions(const RateController::Conditions& conditions) {
-    uplink_.rate_controller.set_conditions(now, conditions);
+  void set_conditions(const SendScheduler::Conditions& conditions) {
+    uplink_.scheduler.set_conditions(now, conditions);
   }
 
   void run_for(Duration duration, std::array<bool, 2> are_gateways_running = {true, true}) {
@@ -98,11 +98,10 @@ TEST_F(LiveSenderTest, ABlockThatIsResentToAnotherGatewayBidsItsAge) {
   EXPECT_GT(max_bids[1], max_bids[0] + 1s);
 }
 
-TEST_F(LiveSenderTest, ASlowBlockIsOverdueLaterOnASaturatedRoute) {
+TEST_F(LiveSenderTest, ABlockOnASlowRouteIsOverdueInTimeForTheSubstream) {
   confirm_blocks_after(700ms, 10);
-  set_conditions({.load_cost = 40});
   send_block(10);
-  run_for(700ms);
+  run_for(800ms);
   EXPECT_FALSE(sender.has_overdue_block(now));
   run_for(150ms);
   EXPECT_TRUE(sender.has_overdue_block(now));
@@ -110,7 +109,7 @@ TEST_F(LiveSenderTest, ASlowBlockIsOverdueLaterOnASaturatedRoute) {
 
 TEST_F(LiveSenderTest, RepairsHalfABlockOnACongestedRouteAndAgainAtTheNextReport) {
   confirm_blocks_after(700ms, 10);
-  set_conditions({.price = 200ms});
+  set_conditions({.queue_delay = 200ms});
   packet_count = 0;
   send_block(10);
   run_for(100ms);

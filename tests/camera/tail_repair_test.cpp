@@ -9,42 +9,27 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
-class TailRepairTest : public ::testing::Test {
- protected:
-  // Returns the sizes of the last block's bursts, after a minute in these conditions.
-  std::vector<std::size_t> run_blocks(Duration confirmation_delay, double routing_cost, std::size_t source_count = 24) {
-    TailRepair::Schedule schedule;
-    for (int index = 0; index < 120; ++index) {
-      repair_.add_confirmation_delay(confirmation_delay);
-      schedule = repair_.plan_repair({}, source_count, routing_cost);
-    }
-    EXPECT_EQ(schedule.take_due_symbols({}), 0);
-    std::vector<std::size_t> burst_sizes;
-    while (schedule.get_deadline() != kNever) burst_sizes.push_back(schedule.take_due_symbols(schedule.get_deadline()));
-    return burst_sizes;
-  }
-
- private:
-  TailRepair repair_;
-};
-
-TEST_F(TailRepairTest, RepairsOnlyWhileTheRouteIsSlow) {
-  EXPECT_THAT(run_blocks(100ms, 0), IsEmpty());
-  EXPECT_THAT(run_blocks(900ms, 0), ElementsAre(4, 4, 4));
-  EXPECT_THAT(run_blocks(100ms, 0), IsEmpty());
+std::vector<std::size_t> list_burst_sizes(Duration base_round_trip, double spare_share, std::size_t source_count = 24) {
+  TailRepair repair = plan_tail_repair({}, source_count, base_round_trip, spare_share);
+  EXPECT_EQ(repair.take_due_symbols({}), 0);
+  std::vector<std::size_t> burst_sizes;
+  while (repair.get_deadline() != kNever) burst_sizes.push_back(repair.take_due_symbols(repair.get_deadline()));
+  return burst_sizes;
 }
 
-TEST_F(TailRepairTest, ShrinksAndEndsAsTheLoadRises) {
-  EXPECT_THAT(run_blocks(1s, 4), ElementsAre(4, 4, 4));
-  EXPECT_THAT(run_blocks(1s, 7.5), ElementsAre(2, 2, 2));
-  EXPECT_THAT(run_blocks(1s, 11), IsEmpty());
+TEST(TailRepairTest, RepairsOnlyOnALongRoute) {
+  EXPECT_THAT(list_burst_sizes(60ms, 1), IsEmpty());
+  EXPECT_THAT(list_burst_sizes(900ms, 1), ElementsAre(4, 4, 4));
 }
 
-TEST_F(TailRepairTest, AShorterRouteWithTheSameCostIsLoaded) { EXPECT_THAT(run_blocks(310ms, 4), IsEmpty()); }
+TEST(TailRepairTest, ShrinksAndEndsAsTheLoadRises) {
+  EXPECT_THAT(list_burst_sizes(1s, 0.5), ElementsAre(2, 2, 2));
+  EXPECT_THAT(list_burst_sizes(1s, 0), IsEmpty());
+}
 
-TEST_F(TailRepairTest, BoundsTheSymbolCount) {
-  EXPECT_THAT(run_blocks(1s, 0, 1), ElementsAre(1, 1, 1));
-  EXPECT_THAT(run_blocks(1s, 0, 4096), ElementsAre(43, 43, 42));
+TEST(TailRepairTest, BoundsTheSymbolCount) {
+  EXPECT_THAT(list_burst_sizes(1s, 1, 1), ElementsAre(1, 1, 1));
+  EXPECT_THAT(list_burst_sizes(1s, 1, 4096), ElementsAre(43, 43, 42));
 }
 
 }  // namespace

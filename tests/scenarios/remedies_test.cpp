@@ -22,6 +22,29 @@ TEST(Remedies, EachShortensTheFreezeAfterAGatewayFails) {
   EXPECT_LE(ScenarioRun(text).get_figure("/longest_freeze_ms"), 1000);
 }
 
+// The brief's feedback loop: more symbols would lengthen the delay that has caused them.
+TEST(Redundancy, DoesNotRiseWithDelaysThatLoadCauses) {
+  const std::string chain = R"(
+      duration_s = 40
+      topology = {layout = "chain", hop_count = 8, camera_count = 2, gateway_count = 1}
+      radio.loss = [0.05, 0.1]
+      video = {bitrate_kbit_s = 400, substream_ratio = 0}
+      viewers.count = 0
+      )";
+  const auto measure_live_send_ratio = [](const std::string& text) {
+    const ScenarioRun run(text);
+    return run.get_figure("/node_counters/symbol_bytes_sent_total") /
+           run.get_figure("/node_counters/video_bytes_captured_total");
+  };
+  const double idle_ratio = measure_live_send_ratio(chain);
+  for (const std::string& event : {make_event("slow_cpu", "all_relays", 0, "wakeup_us = 6000\nframe_us = 100"),
+                                   make_event("slow_cpu", "all_relays", 0, "wakeup_us = 8000\nframe_us = 100"),
+                                   make_event("throttle", "all_relays", 0, "factor = 0.04")}) {
+    // The margin is for the repairs that the gateway requests.
+    EXPECT_LE(measure_live_send_ratio(chain + event), idle_ratio + 0.05) << event;
+  }
+}
+
 // A quarter of each GOP's 5 MB is its keyframe.
 TEST(LargeKeyframes, AreNotOvertakenOverTwelveHops) {
   const ScenarioRun run(R"(

@@ -140,10 +140,20 @@ TEST(ArchiveLookupTest, RoundTripsAfterAnUnknownExtension) {
   }
 }
 
-TEST(FeedbackTest, RoundTripsUnsavedBackfillAfterAnArchiveAnswer) {
-  const std::vector<BlockId> blocks(kMaxUnsavedBackfillBlocks, kBlockId);
-  const Bytes plaintext = encode_feedback({.archive_answer = ArchiveAnswer{kBlockId}, .unsaved_backfill = blocks});
-  EXPECT_EQ(decode_feedback(plaintext).value().unsaved_backfill, blocks);
+TEST(FeedbackTest, RoundTripsARateGrantAfterAnArchiveAnswer) {
+  const Bytes plaintext = encode_feedback({.archive_answer = ArchiveAnswer{kBlockId}, .grant = {1.25, 40'000}});
+  const RateGrant grant = decode_feedback(plaintext).value().grant;
+  EXPECT_EQ(grant.shortage, 1.25);
+  EXPECT_NEAR(grant.max_backfill_bytes_per_second.value(), 40'000, 10);
+  EXPECT_FALSE(decode_feedback(encode_feedback({.grant = {2}})).value().grant.max_backfill_bytes_per_second);
+}
+
+TEST(StatusTest, RoundTripsTheDemandOfAPrimaryStatus) {
+  const RateDemand demand =
+      decode_status(encode_status({.is_primary = true, .demand = {2e6, 0, 340ms}})).value().demand;
+  EXPECT_NEAR(demand.main_bytes_per_second, 2e6, 500);
+  EXPECT_EQ(demand.floor_bytes_per_second, 0);
+  EXPECT_EQ(demand.queue_delay, 340ms);
 }
 
 TEST(TelemetryTest, RoundTripsAndRejectsPartialLinks) {

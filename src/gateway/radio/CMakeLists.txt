@@ -1,1 +1,1 @@
-ridgeline_add_library(gateway_radio ridgeline_mesh ridgeline_fountain)
+ridgeline_add_library(gateway_radio ridgeline_allocation ridgeline_mesh ridgeline_fountain)

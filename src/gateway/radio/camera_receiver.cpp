@@ -1,9 +1,11 @@
 #include "gateway/radio/camera_receiver.h"
 
+#include "allocation/rate_allocator.h"
 #include "core/byte_io.h"
 #include "gateway/radio/block_decoder.h"
 #include "gateway/radio/camera_session.h"
 #include "mesh/mesh_node.h"
+#include "mesh/switches.h"
 
 namespace ridgeline {
 namespace {
@@ -28,6 +30,8 @@ constexpr int kLossReportsPerSweep = 4;
 constexpr Duration kLossReportDuration = 1s;
 // Short against a block's pacing window, and long enough for a fade to be noticed.
 constexpr Duration kConfirmationRepeatDelay = 50ms;
+// A camera with more unsaved video than this is backfilling.
+constexpr Duration kMaxLiveSaveDelay = 3s;
 // A gateway that may have missed epochs, or whose time may be wrong, lets the others answer a new boot first.
 constexpr Duration kUnreliableGrantDelay = 2s;
 
@@ -38,7 +42,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
         listener_(listener),
         is_repair_enabled_(config.protocol.link_retry_limit != 0),
         mesh_(context, config, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
-        decoder_(context, *this, /*awaits_late_symbols=*/!is_repair_enabled_) {}
+        decoder_(context, *this, /*awaits_late_symbols=*/!is_repair_enabled_),
+        allocator_(parse_switches(config.protocol).allocation == Switches::Allocation::kGateway) {}
 
   void set_mesh_keys(const MeshKeys& keys) override { mesh_.set_mesh_keys(keys); }
 
@@ -50,6 +55,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   MonotonicTime poll(MonotonicTime now) override {
     if (now >= sweep_time_) {
       sweep_time_ = now + kSweepInterval;
+      allocator_.update_grant(now);
       for (auto& [id, camera] : cameras_) {
         promote_camera(now, id, camera);
         probe_silent_route(now, id, camera);
@@ -177,6 +183,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     const PacketHeader& header = frame.header;
     const bool is_symbol = header.kind == PacketKind::kVideo || header.kind == PacketKind::kBackfill;
     if (is_symbol && header.endpoint.role == Role::kCamera && header.endpoint.index < needs_early_frames_.size()) {
+      if (header.kind == PacketKind::kVideo) allocator_.record_live_bytes(frame.payload.size());
       return decoder_.add_symbol(now, frame, needs_early_frames_[header.endpoint.index]);
     }
     Camera* const camera = header.endpoint.role == Role::kCamera ? find_camera(header.endpoint.index) : nullptr;
@@ -217,7 +224,6 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     } else if (decoded.is_live && is_main) {
       context_.observer->on_decoded(header.camera, header.id);
     }
-    if (!decoded.is_live) camera->session.record_backfill(header.id);
     if (decoded.has_provisional_date) {
       if (capture_time) listener_.handle_provisional_block(now, decoded.block, *capture_time);
     } else if (capture_time || is_main) {
@@ -330,6 +336,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (camera.recent_routes.size() > kRecentRouteCount) camera.recent_routes.pop_front();
     camera.status_time = now;
     camera.status_delay += (frame.age - camera.status_delay) / 4;
+    update_demand(now, id, camera, *status);
     release_waiting_blocks(now, camera);
     if (status->is_pinned && !camera.is_pinned.has_value()) listener_.handle_recalled_pin(now, id);
     if (now - camera.confirmation_time > kMaxConfirmationInterval || !camera.session.is_current_boot()) {
@@ -345,6 +352,16 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     return true;
   }
 
+  void update_demand(MonotonicTime now, CameraId id, const Camera& camera, const StatusMessage& status) {
+    const bool has_source = status.pause_cause.value_or(GapCause::kCongestion) == GapCause::kCongestion;
+    if (!status.is_primary) return allocator_.remove_camera(id);
+    RateDemand demand = status.demand;
+    if (!has_source) demand.main_bytes_per_second = demand.floor_bytes_per_second;
+    const bool has_backlog =
+        static_cast<double>(status.unsaved_bytes) > to_seconds(kMaxLiveSaveDelay) * demand.main_bytes_per_second;
+    allocator_.set_camera(now, id, {demand, std::min(camera.watcher_count, kMaxWatcherCount), has_backlog});
+  }
+
   void send_feedback(MonotonicTime now, CameraId id, Camera& camera, std::vector<OverdueBlock> overdue_blocks = {}) {
     send_to_camera(now, id, camera.route, make_sealed_feedback(now, id, camera, std::move(overdue_blocks)));
   }
@@ -358,6 +375,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     if (feedback.is_utc_confirmed || !feedback.lacks_archive_quorum) camera.session.finalize_epoch();
     feedback.watcher_count = static_cast<std::uint8_t>(std::min(camera.watcher_count, kMaxWatcherCount));
     feedback.is_substream_requested = camera.is_substream_requested;
+    feedback.grant = allocator_.get_grant();
     feedback.is_pinned = camera.is_pinned;
     feedback.overdue_blocks = std::move(overdue_blocks);
     const SealScope scope{camera.key, id, SealPurpose::kFeedback, camera.session.get_boot_id()};
@@ -392,6 +410,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   bool is_repair_enabled_;
   MeshNode mesh_;
   BlockDecoder decoder_;
+  RateAllocator allocator_;
   std::map<CameraId, Camera> cameras_;
   // By camera ID, since a search of `cameras_` for every symbol would miss the CPU cache.
   std::vector<bool> needs_early_frames_;

@@ -11,8 +11,6 @@ constexpr std::size_t kReportCount = 4;
 constexpr std::size_t kMaxPendingRanges = 64;
 // If all of these are lost, the camera backfills a block that is already saved, which is harmless.
 constexpr int kRangeRepeatCount = 4;
-// A block is usually saved within this many feedback messages, and then costs no bytes in unsaved_backfill.
-constexpr int kSaveFeedbackCount = 2;
 // Each new epoch interrupts the video. Viewers may have seen different ones.
 constexpr int kMaxViewerGrantCount = 3;
 
@@ -88,20 +86,7 @@ FeedbackMessage CameraSession::make_feedback() {
     ++pending.report_count;
     feedback.saved_ranges.push_back(pending.range);
   }
-  for (DecodedBackfill& decoded : unsaved_backfill_) {
-    if (++decoded.feedback_count > kSaveFeedbackCount && feedback.unsaved_backfill.size() < kMaxUnsavedBackfillBlocks) {
-      feedback.unsaved_backfill.push_back(decoded.block);
-    }
-  }
-  std::erase_if(unsaved_backfill_, [](const DecodedBackfill& decoded) {
-    return decoded.feedback_count == kSaveFeedbackCount + kRangeRepeatCount;
-  });
   return feedback;
-}
-
-void CameraSession::record_backfill(BlockId block) {
-  unsaved_backfill_.push_back({block});
-  if (unsaved_backfill_.size() > kMaxPendingRanges) unsaved_backfill_.pop_front();
 }
 
 std::optional<BlockId> CameraSession::find_unanswered_query() const {
@@ -127,7 +112,6 @@ void CameraSession::add_report(const ReceptionReport& report) {
 }
 
 void CameraSession::mark_saved(BlockId block) {
-  std::erase_if(unsaved_backfill_, [&](const DecodedBackfill& decoded) { return decoded.block == block; });
   std::uint64_t first = block.to_number();
   std::uint64_t end = first + 1;
   std::erase_if(saved_ranges_, [&](const PendingRange& pending) {

@@ -33,8 +33,6 @@ class CameraSession {
   void observe_viewer_epoch(std::uint32_t epoch, UtcTime utc);
   // The sender of the last accepted status gets feedback with a confirmed time or an archive quorum.
   void finalize_epoch();
-  // Feedback lists `block` in unsaved_backfill unless mark_saved() follows soon.
-  void record_backfill(BlockId block);
   // For a live block whose age is known.
   void confirm_block(const BlockHeader& header);
   void add_report(const ReceptionReport& report);
@@ -62,11 +60,6 @@ class CameraSession {
     int report_count = 0;
   };
 
-  struct DecodedBackfill {
-    BlockId block;
-    int feedback_count = 0;
-  };
-
   void update_grant();
 
   // The most recently heard first. Several are kept so that a replayed status cannot displace the running boot.
@@ -79,8 +72,6 @@ class CameraSession {
   std::deque<ReceptionReport> reports_;
   // The most recently extended first.
   std::deque<PendingRange> saved_ranges_;
-  // Oldest first.
-  std::deque<DecodedBackfill> unsaved_backfill_;
 };
 
 }  // namespace ridgeline

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "allocation/shortage_controller.h"
+#include "wire/camera_messages.h"
+
+namespace ridgeline {
+
+// What a camera may send.
+struct Allocation {
+  // Of the main stream's duration. The substream and refresh keyframes are a floor, which needs no allocation.
+  double main_share = 1;
+  double backfill_bytes_per_second = 0;
+  // The backfill has only its floor, which must not wait for spare airtime.
+  bool is_backfill_at_floor = false;
+};
+
+// Derives a camera's Allocation from the queues on its route, and from its gateway's RateGrant.
+class CameraAllocation {
+ public:
+  struct Inputs {
+    // The standing queues of the route's bottleneck, and the route's waits for the CPU.
+    Duration live_delay{};
+    Duration backfill_delay{};
+    Duration cpu_delay{};
+    // All of the waits on the route.
+    Duration total_delay{};
+    // An upper bound on the wait of the camera's own blocks, whose bid may pass the queue.
+    Duration own_delay{};
+    int watcher_count = 0;
+    double main_bytes_per_second = 0;
+    // The blocks are paced, which leaves less of their deadline for queues.
+    bool is_paced = false;
+    bool is_backfilling = false;
+  };
+
+  // `is_gateway_in_control` tells that the gateway's grants cover the queues that its cameras share.
+  explicit CameraAllocation(bool is_gateway_in_control);
+
+  // For the primary gateway's feedback.
+  void set_grant(MonotonicTime now, const RateGrant& grant);
+  // For live blocks too.
+  void record_saved_bytes(std::uint64_t size_bytes) { saved_bytes_ += static_cast<double>(size_bytes); }
+  void update(MonotonicTime now, const Inputs& inputs);
+
+  [[nodiscard]] const Allocation& get() const { return allocation_; }
+  // The delay that RateDemand reports.
+  [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
+  // From 1 on a route without queues to 0 on one that has no capacity to spare.
+  [[nodiscard]] double get_spare_share() const;
+
+ private:
+  void update_backfill(double elapsed_s, const Inputs& inputs);
+
+  bool is_gateway_in_control_;
+  ShortageController controller_;
+  RateGrant grant_;
+  MonotonicTime grant_time_ = kDistantPast;
+  MonotonicTime update_time_ = kDistantPast;
+  Duration queue_delay_{};
+  double latest_backfill_delay_s_ = 0;
+  double mean_backfill_delay_s_ = 0;
+  double backfill_bytes_per_second_;
+  // For how long the backfill has met no queue beyond its target.
+  double queueless_s_ = 0;
+  // For how long it has had no more than its floor.
+  double starved_s_ = 0;
+  // Decays, and so measures a rate.
+  double saved_bytes_ = 0;
+  Allocation allocation_;
+};
+
+}  // namespace ridgeline

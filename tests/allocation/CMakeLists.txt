@@ -1,0 +1,1 @@
+ridgeline_add_test(allocation ridgeline_allocation)

@@ -1,0 +1,75 @@
+#include "allocation/camera_allocation.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace ridgeline {
+namespace {
+
+class CameraAllocationTest : public testing::Test {
+ protected:
+  // The archive saves `saved_share` of the backfill at once.
+  Allocation run_for(Duration duration, CameraAllocation::Inputs inputs, double saved_share = 1) {
+    inputs.main_bytes_per_second = 200'000;
+    inputs.is_backfilling = true;
+    for (const MonotonicTime end_time = now + duration; now < end_time; now += 100ms) {
+      allocation.update(now, inputs);
+      allocation.record_saved_bytes(std::llround(saved_share * allocation.get().backfill_bytes_per_second / 10));
+    }
+    return allocation.get();
+  }
+
+  MonotonicTime now{100s};
+  CameraAllocation allocation{/*is_gateway_in_control=*/true};
+};
+
+TEST_F(CameraAllocationTest, WaitsWithoutAStandingQueueCostNoShare) {
+  EXPECT_EQ(run_for(20s, {.total_delay = 1s, .own_delay = 1500ms}).main_share, 1);
+}
+
+TEST_F(CameraAllocationTest, AStandingQueueLowersTheShareUntilItIsGone) {
+  EXPECT_LT(run_for(5s, {.live_delay = 700ms}).main_share, 0.5);
+  EXPECT_EQ(run_for(4s, {}).main_share, 1);
+}
+
+TEST_F(CameraAllocationTest, AWatchedCameraYieldsOnlyIfItsOwnBlocksWait) {
+  EXPECT_EQ(run_for(5s, {.live_delay = 1s, .own_delay = 100ms, .watcher_count = 1}).main_share, 1);
+  EXPECT_LT(run_for(5s, {.live_delay = 1s, .own_delay = 1s, .watcher_count = 1}).main_share, 0.5);
+}
+
+TEST_F(CameraAllocationTest, NoCameraIsSparedAWaitForTheCpu) {
+  EXPECT_EQ(run_for(100ms, {.cpu_delay = 200ms, .watcher_count = 255}).main_share, 0);
+}
+
+TEST_F(CameraAllocationTest, AGrantExpires) {
+  allocation.set_grant(now, {.shortage = 1});
+  EXPECT_LT(run_for(2s, {}).main_share, 0.5);
+  EXPECT_EQ(run_for(2s, {}).main_share, 1);
+}
+
+TEST_F(CameraAllocationTest, BackfillExceedsTheBitrateOnlyWhileItIsSaved) {
+  EXPECT_LE(run_for(20s, {}, /*saved_share=*/0).backfill_bytes_per_second, 100'000);
+  EXPECT_GT(run_for(15s, {}).backfill_bytes_per_second, 2'000'000);
+}
+
+TEST_F(CameraAllocationTest, BackfillPausesInAShortageAndThenHasItsFloor) {
+  EXPECT_EQ(run_for(5s, {.live_delay = 700ms}).backfill_bytes_per_second, 0);
+  const Allocation starved = run_for(10s, {.live_delay = 700ms});
+  EXPECT_TRUE(starved.is_backfill_at_floor);
+  EXPECT_EQ(starved.backfill_bytes_per_second, 2000);
+  EXPECT_GT(run_for(6s, {}).backfill_bytes_per_second, 50'000);
+}
+
+TEST_F(CameraAllocationTest, EveryDelayLowersTheSpareShare) {
+  for (const CameraAllocation::Inputs& inputs :
+       {CameraAllocation::Inputs{.live_delay = 50ms}, {.backfill_delay = 100ms}, {.cpu_delay = 10ms}}) {
+    run_for(60s, {});
+    EXPECT_GT(allocation.get_spare_share(), 0.99);
+    run_for(20s, inputs);
+    EXPECT_LT(allocation.get_spare_share(), 0.7);
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline
