@@ -156,7 +156,9 @@ void StreamHub::handle_local_block(MonotonicTime now, const Block& block, Monoto
   if (is_late && is_in_order) return buffer.add_late_block(live);
   // Without a subscription at the camera's new gateway, only the directory shows that this block was overtaken.
   const std::optional<PictureReport>& picture = directory_.get_record(header.camera).picture;
-  if (header.stream == StreamKind::kMain && picture && picture->block > header.id) buffer.add_recovered_block(live);
+  // If the last report is from another gateway, that of the later block may still be on its way.
+  if (header.stream == StreamKind::kMain && picture && (picture->block > header.id || picture->gateway != self_))
+    buffer.add_recovered_block(live);
   add_block(now, camera, self_, live);
 }
 
