@@ -63,7 +63,7 @@ void load_program(const FlowProblem& problem, const PathTree& tree, double deman
   for (const FlowLink& link : problem.links) {
     add_term(link.sender, 1);
     if (!problem.nodes[link.receiver].is_sink) add_term(link.receiver, -1);
-    for (const AirtimeUse& use : link.uses) add_term(node_count + use.resource, use.seconds_per_mbit);
+    for (const ResourceUse& use : link.uses) add_term(node_count + use.resource, use.seconds_per_mbit);
     end_column(tree[link.sender] ? link.max_mbit_s : 0);
   }
   for (std::uint32_t node = 0; node < problem.nodes.size(); ++node) {

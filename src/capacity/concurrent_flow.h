@@ -8,7 +8,7 @@
 namespace ridgeline {
 
 // A resource is one second of airtime per second, such as that of a radio or of a shared channel.
-struct AirtimeUse {
+struct ResourceUse {
   std::uint32_t resource = 0;
   double seconds_per_mbit = 0;
 };
@@ -19,7 +19,7 @@ struct FlowLink {
   std::uint32_t receiver = 0;
   double max_mbit_s = 0;
   // Names each resource at most once.
-  boost::container::small_vector<AirtimeUse, 2> uses;
+  boost::container::small_vector<ResourceUse, 2> uses;
 };
 
 struct FlowNode {
