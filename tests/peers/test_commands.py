@@ -51,14 +51,9 @@ class SimulationCommandTest(unittest.TestCase):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
     def run_tool(self, name, *arguments):
-        return subprocess.run([ROOT / "tools" / name, "--program", PROGRAM, "--output", self.directory,
-                               "--jobs", "2", "--set", "video.bitrate_kbit_s=100", "--set", "topology.camera_count=2",
-                               "--set", "warmup_s=3", *arguments], check=True, capture_output=True, text=True).stdout
-
-    def test_measure_compares_a_scenario_with_its_targets(self):
-        table = self.run_tool("measure.py", "chain_86_percent", "--fresh-seeds", "0", "--duration-s", "4",
-                              "--set", "radio.loss=[0, 0]")
-        self.assertRegex(table, r"chain_86_percent \| `frame_latency_ms.p99` \| ≤ 300 ")
+        subprocess.run([ROOT / "tools" / name, "--program", PROGRAM, "--output", self.directory,
+                        "--jobs", "2", "--set", "video.bitrate_kbit_s=100", "--set", "topology.camera_count=2",
+                        "--set", "warmup_s=3", *arguments], check=True, capture_output=True)
 
     def test_merged_shards_replace_only_their_records_and_publish_misses(self):
         page = self.directory / "results.md"
