@@ -21,7 +21,6 @@ class BaseDelayFilter {
       const Duration elapsed = now - drift_time_;
       const Duration drift =
           elapsed / kInverseTypicalDrift + std::max(0us, elapsed - kMaxBusyInterval) / kInverseMaxDrift;
-      run_length_ = elapsed > kMaxRunInterval ? 0 : std::min(run_length_ + 1, kMinSampleCount);
       previous_min_ += drift;
       current_min_ = std::min(current_min_ + drift, one_way_delay);
     }
@@ -35,8 +34,6 @@ class BaseDelayFilter {
   }
 
   [[nodiscard]] Duration get_base() const { return std::min(previous_min_, current_min_); }
-  // With few recent samples, the base may include a queue, and every excess is then too low.
-  [[nodiscard]] bool is_settled() const { return run_length_ == kMinSampleCount; }
 
  private:
   // The base of a busy link follows 100 ppm, since more would hide a standing queue, and its windows make up the rest.
@@ -47,39 +44,37 @@ class BaseDelayFilter {
   // A rise of the base delay, as after a change of modulation, passes for a queue for one to two windows.
   static constexpr Duration kWindow = 5s;
   static constexpr int kMinSampleCount = 16;
-  static constexpr Duration kMaxRunInterval = 1s;
 
   Duration previous_min_{};
   Duration current_min_{};
   MonotonicTime window_time_;
   MonotonicTime drift_time_;
   int sample_count_ = 0;
-  // The samples since the link was last idle for kMaxRunInterval.
-  int run_length_ = 0;
 };
 
-// The part of a link's round trip that is spent in lasting queues: those of both radios, and the neighbor's socket.
-class StandingDelayFilter {
+// The ambient delay: the wait in a radio that sending less would not shorten, such as jitter or another program's
+// queue.
+class UnloadedWaitFilter {
  public:
-  // `excess_delay` is beyond the least round trip. The lesser of two samples counts, since one may be a stall.
-  void add_sample(MonotonicTime now, Duration excess_delay) {
-    const Duration delay = std::min({excess_delay, std::exchange(previous_delay_, excess_delay), kMaxDelay});
-    delay_ += (delay - delay_) / 4;
-    sample_time_ = now;
-  }
-  void expire_samples(MonotonicTime now) {
-    if (now - sample_time_ > kLifetime) *this = {};
+  // A frame is unloaded if none of the node's own was in flight before it.
+  void add_sample(Duration wait, bool is_unloaded) {
+    peak_ = std::max(wait, peak_ - peak_ / kPeakSampleCount);
+    if (!is_unloaded) return;
+    const Duration difference = std::min(wait, kMaxWait) - mean_;
+    deviation_ += (std::chrono::abs(difference) - deviation_) / 4;
+    mean_ += difference / 8;
   }
 
-  [[nodiscard]] Duration get_delay() const { return delay_; }
+  // Covers most unloaded frames, and is at most the longest recent wait of any frame.
+  [[nodiscard]] Duration get_delay() const { return std::min(mean_ + 2 * deviation_, peak_); }
 
  private:
-  static constexpr Duration kMaxDelay = 1s;
-  static constexpr Duration kLifetime = 5s;
+  static constexpr Duration kMaxWait = 500ms;
+  static constexpr int kPeakSampleCount = 16;
 
-  Duration delay_{};
-  Duration previous_delay_{};
-  MonotonicTime sample_time_ = kDistantPast;
+  Duration mean_{};
+  Duration deviation_{};
+  Duration peak_{};
 };
 
 // The smoothed round-trip time and probe timeout of RFC 9002, sections 5.3 and 6.2.
@@ -94,6 +89,7 @@ class RoundTripEstimator {
     smoothed_ += (round_trip - smoothed_) / 8;
   }
 
+  [[nodiscard]] Duration get_variation() const { return variation_; }
   [[nodiscard]] Duration get_timeout() const {
     return smoothed_ + std::max(kVariationGain * variation_, kTimerGranularity);
   }

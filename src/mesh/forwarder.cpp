@@ -4,16 +4,17 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxFeedbackPackets = 1024;
-// Packets that share one draw of the next hop, and so one aggregate.
-constexpr int kMaxPacketsPerDraw = 32;
+// Without retries, a fade takes a whole aggregate for good, and short ones are acked, or time out, sooner.
+constexpr std::size_t kMaxUnprotectedFrameCount = 4;
 // When blocked packets are tried again without any input.
 constexpr Duration kBlockedRetryInterval = 20ms;
 // A block that is this long gets the mark if any of its packets were dropped.
 constexpr Duration kCongestionMarkDuration = 500ms;
 // A node with a higher price has no airtime to spare for a second copy.
 constexpr Duration kMaxCopyPrice = 15ms;
-constexpr Duration kLateAckMemory = 3s;
 constexpr double kMaxSpareUtilization = 0.8;
+// With rarer beacons, a link would stay down long after its radio has recovered.
+constexpr Duration kMaxNodeDelay = 100ms;
 
 }  // namespace
 
@@ -28,6 +29,7 @@ Forwarder::Forwarder(NodeId self, const ProtocolOptions& options, LinkLayer& lin
 
 void Forwarder::enqueue(MonotonicTime now, PacketPointer packet) {
   if (packet->header.kind != PacketKind::kFeedback) {
+    is_ready_ |= packet->previous_hop == self_ || packet->transmission_count > 0;
     scheduler_.push(now, std::move(packet));
   } else if (feedback_packets_.size() < kMaxFeedbackPackets) {
     feedback_packets_.push_back(std::move(packet));
@@ -50,38 +52,43 @@ void Forwarder::enqueue_retries(MonotonicTime now) {
 // A slow radio can spare beacons and probes no more than a busy processor can.
 Duration Forwarder::compute_node_delay() const {
   const Route* const route = routing_table_.find_nearest_route();
-  return std::max(route ? route->cpu_delay : 0us, links_.get_pacer().compute_airtime(2 * kMaxFrameBytes));
+  return std::max(route ? route->cpu_delay : 0us,
+                  std::min<Duration>(std::chrono::ceil<Duration>(2 * links_.get_busiest_channel().get_frame_airtime()),
+                                     kMaxNodeDelay));
 }
 
 void Forwarder::handle_timeouts(MonotonicTime now) {
   const Route* const route = routing_table_.find_nearest_route();
   const Duration cpu_delay = route ? route->cpu_delay : 0us;
-  // Jitter also lowers an idle node's rate, so that counts only with a queue in a radio.
-  const bool has_queue = now - links_.get_late_ack_time() < kLateAckMemory;
-  links_.handle_timeouts(now, route ? route->price : 0us, has_queue ? compute_node_delay() : cpu_delay);
+  links_.begin_batch(now, route ? route->price : 0us, cpu_delay);
   enqueue_retries(now);
   // Without retries, video waits out fades. Where airtime and CPU time are spare, sending it late delays nothing.
   const bool has_spare_capacity = load_.get_utilization() < kMaxSpareUtilization && cpu_delay == 0us;
   scheduler_.drop_expired_packets(now, /*keeps_late_video=*/link_retry_limit_ == 0 && has_spare_capacity);
 }
 
-void Forwarder::begin_batch(MonotonicTime now) {
-  links_.get_pacer().begin_batch(now);
-  links_.send_acks(now);
-}
+void Forwarder::begin_batch(MonotonicTime now) { is_ready_ |= links_.send_acks(now); }
 
 MonotonicTime Forwarder::finish_batch(MonotonicTime now) {
-  Pacer& pacer = links_.get_pacer();
-  bool has_sent = true;
-  while (has_sent && !scheduler_.empty() && pacer.has_room(now)) {
+  // An aggregate that is forwarded in parts stays in parts, each with a channel access, an ack and wake-ups of its own.
+  const bool is_sending = is_ready_;
+  full_channels_.clear();
+  bool has_sent = is_sending;
+  while (has_sent && !scheduler_.empty()) {
     has_sent = std::ranges::any_of(scheduler_.list_gateways(), [&](GatewayId id) { return send_to_next_hop(now, id); });
   }
-  scheduler_.record_batch(now, pacer.get_bytes_per_second());
-  links_.send_probes(now);
+  is_ready_ &= !scheduler_.empty();
+  const ChannelScheduler& channel = links_.get_busiest_channel();
+  if (is_sending && channel.is_open())
+    scheduler_.record_batch(now,
+                            kMaxFrameAirtimeBytes / std::chrono::duration<double>(channel.get_frame_airtime()).count());
+  links_.finish_batch(now);
 
   MonotonicTime deadline = links_.get_retries().empty() ? kNever : now + 1ms;
-  if (!has_sent || !feedback_packets_.empty()) deadline = std::min(deadline, now + kBlockedRetryInterval);
-  return has_sent && !scheduler_.empty() ? std::min(deadline, pacer.defer_packets(now)) : deadline;
+  if (is_ready_ || !feedback_packets_.empty()) deadline = std::min(deadline, now + kBlockedRetryInterval);
+  for (ChannelScheduler* const full_channel : full_channels_)
+    deadline = std::min(deadline, full_channel->defer_packets(now));
+  return deadline;
 }
 
 void Forwarder::send_feedback_packets(MonotonicTime now) {
@@ -113,7 +120,7 @@ Neighbor* Forwarder::find_feedback_hop(Packet& packet) {
     if (!silent_hop) silent_hop = neighbor;
   }
   // Its ack is probably only queued, and the copies would lengthen that queue.
-  if (silent_hop && silent_hop->sender.is_up() && silent_hop->sender.is_slow()) return nullptr;
+  if (silent_hop && silent_hop->sender.is_up() && !silent_hop->sender.are_frames_cheap()) return nullptr;
   Neighbor* const detour = silent_hop && header.detour_count < kMaxDetourCount
                                ? links_.draw_common_neighbor(*silent_hop, packet.previous_hop)
                                : nullptr;
@@ -126,40 +133,55 @@ bool Forwarder::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
   const Route* const route = routing_table_.find_route(gateway);
   if (!route || route->is_retracted()) return redirect_packet(now, gateway);
 
-  const Pacer& pacer = links_.get_pacer();
-  const Router::NextHop hop = router_.draw_next_hop(now, *scheduler_.peek(gateway), pacer);
+  // A draw costs more than this check.
+  if (links_.get_channels().size() == 1 && !links_.get_channels()[0]->has_room(now, /*is_link_silent=*/false)) {
+    full_channels_.push_back(links_.get_channels()[0].get());
+    return false;
+  }
+  const Router::NextHop hop = router_.draw_next_hop(now, *scheduler_.peek(gateway));
   if (!hop.neighbor) return false;
-  for (int count = 0; count < (hop.is_trial ? 1 : kMaxPacketsPerDraw) && !hop.neighbor->sender.is_window_full();
-       ++count) {
+  Neighbor& neighbor = *hop.neighbor;
+  ChannelScheduler& channel = *neighbor.channel;
+  neighbor.sender.await_link();
+  if (!neighbor.can_send(now)) {
+    if (!channel.has_room(now, neighbor.sender.is_silent())) full_channels_.push_back(&channel);
+    return false;
+  }
+
+  const std::size_t max_count = std::min(channel.begin_aggregate(neighbor.sender.get_model()),
+                                         std::min(kAckWindowSize - neighbor.sender.get_unacked_count(),
+                                                  link_retry_limit_ == 0 ? kMaxUnprotectedFrameCount : SIZE_MAX));
+  const bool is_congested =
+      now - std::max(scheduler_.get_drop_time(), channel.get_overflow_time()) < kCongestionMarkDuration;
+  boost::container::small_vector<PacketPointer, 32> packets;
+  while (packets.size() < max_count) {
     const Packet* const next = scheduler_.peek(gateway);
     // The draw holds for another packet unless that one's own detours rule it out.
-    if (count > 0 &&
-        (!next || !pacer.has_room(now) || next->previous_hop == hop.neighbor->id ||
-         next->avoided_hop == hop.neighbor->id || (hop.is_detour && next->header.detour_count == kMaxDetourCount))) {
+    if (!packets.empty() && (!next || next->previous_hop == neighbor.id || next->avoided_hop == neighbor.id ||
+                             (hop.is_detour && next->header.detour_count == kMaxDetourCount))) {
       break;
     }
     PacketPointer packet = scheduler_.pop(gateway);
+    if (packet->is_acked && packets.empty()) return true;
     if (packet->is_acked) continue;
     packet->header.detour_count += hop.is_detour ? 1 : 0;
     counters_.detoured += hop.is_detour ? 1 : 0;
-    packet->header.is_congested |=
-        now - std::max(scheduler_.get_drop_time(), pacer.get_overflow_time()) < kCongestionMarkDuration;
+    packet->header.is_congested |= is_congested;
     packet->avoided_hop.reset();
     if (needs_second_copy(*packet, hop)) {
-      packet->avoided_hop = hop.neighbor->id;
+      packet->avoided_hop = neighbor.id;
       links_.get_retries().push_back(packet);
     }
-    links_.send_packet(now, *hop.neighbor, std::move(packet), hop.is_sole_link);
+    packets.push_back(std::move(packet));
   }
+  links_.send_aggregate(now, neighbor, {packets.data(), packets.size()}, hop.is_sole_link);
   return true;
 }
 
 // Each loss on a link with a long timeout takes so long to detect that a third one would make the packet's block late.
 bool Forwarder::needs_second_copy(const Packet& packet, const Router::NextHop& hop) const {
   return packet.transmission_count == 2 && link_retry_limit_ < 0 && !hop.is_sole_link &&
-         packet.header.kind == PacketKind::kVideo &&
-         hop.neighbor->sender.has_long_timeout(links_.get_pacer(),
-                                               routing_table_.find_route(packet.header.gateway)->price) &&
+         packet.header.kind == PacketKind::kVideo && hop.neighbor->sender.has_long_timeout() &&
          load_.get_price() < kMaxCopyPrice;
 }
 
@@ -179,7 +201,7 @@ bool Forwarder::redirect_packet(MonotonicTime now, GatewayId gateway) {
 }
 
 Duration Forwarder::get_queue_delay(MonotonicTime now) const {
-  return scheduler_.get_delay() + links_.get_pacer().get_backlog(now);
+  return scheduler_.get_delay() + links_.get_busiest_channel().get_meter().get_backlog(now);
 }
 
 void Forwarder::visit_metrics(const MetricVisitor& visitor) const {

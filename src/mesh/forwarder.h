@@ -14,7 +14,7 @@ class Forwarder {
             Router& router, const LoadMeter& load);
 
   void enqueue(MonotonicTime now, PacketPointer packet);
-  // Queues lost packets again, and drops expired ones.
+  // Call at the start of each poll. Queues lost packets again, and drops expired ones.
   void handle_timeouts(MonotonicTime now);
 
   // A batch is these three calls. The caller may send its own frames between them.
@@ -26,7 +26,7 @@ class Forwarder {
   // How long a packet that is queued now would wait in the Scheduler and the radio.
   [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const;
   [[nodiscard]] ShortageLevels get_shortage() const { return scheduler_.get_shortage(); }
-  // See LinkSender::set_node_delay().
+  // The route's CPU delay, or the airtime of two frames if that is longer.
   [[nodiscard]] Duration compute_node_delay() const;
   void visit_metrics(const MetricVisitor& visitor) const;
 
@@ -53,6 +53,10 @@ class Forwarder {
   const LoadMeter& load_;
   Scheduler scheduler_;
   std::vector<PacketPointer> feedback_packets_;
+  // The queue has packets other than the first ones of an aggregate that is still arriving.
+  bool is_ready_ = false;
+  // The radios for which packets wait in the present batch.
+  boost::container::small_vector<ChannelScheduler*, 4> full_channels_;
   Counters counters_;
 };
 

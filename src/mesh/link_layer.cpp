@@ -6,17 +6,17 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxNeighborCount = 1024;
-// The answer to an indirect probe cannot wait for a batch, so a saturated radio omits it.
-constexpr Duration kMaxIndirectBacklog = 15ms;
-// An ack waits for the airtime of this many frames, so that it covers the rest of a burst.
-constexpr int kAckDelayFrames = 3;
-constexpr Duration kMaxAckWait = 10ms;
+// A copy of an ack cannot wait for a batch, so a saturated radio does not pass it on.
+constexpr Duration kMaxForwardingBacklog = 15ms;
 // The common neighbor of the previous probe may be in a fade itself, so its links count as this much longer.
 constexpr double kRepeatedViaFactor = 1.8;
 // Longer than most fades, and leaves time for several probes before the link goes down.
 constexpr Duration kLongSilence = 250ms;
-constexpr Duration kLateAckDelay = 100ms;
 constexpr Duration kNeighborTimeout = 120s;
+// A radio with this access time contends for its channel, and sends each neighbor a copy of a broadcast.
+constexpr Duration kMinUnicastAccessTime = 50us;
+// A node that is short of CPU time sends no train for this long.
+constexpr Duration kTrainPause = 1s;
 
 double compute_distance_m(Position from, Position to) { return std::hypot(to.x_m - from.x_m, to.y_m - from.y_m); }
 
@@ -33,9 +33,12 @@ LinkLayer::LinkLayer(const NodeContext& context, const MeshConfig& config, Liste
       random_(static_cast<std::uint64_t>(context.boot_id)),
       clock_origin_(random_()),
       codec_(context.id, config.mesh_key),
-      transmitter_{Pacer(config.max_rate), config.protocol.link_retry_limit != 0},
+      node_state_{.has_retries = config.protocol.link_retry_limit != 0},
+      max_rate_(config.max_rate),
       log_warning_(context.log_warning) {
   set_keys(config.get_keys());
+  // So that there is a busiest one.
+  get_channel(0);
 }
 
 LinkTime LinkLayer::get_link_time(MonotonicTime time) const {
@@ -50,7 +53,28 @@ Neighbor* LinkLayer::find_neighbor(NodeId id) const {
 Neighbor* LinkLayer::add_neighbor(NodeId id) {
   if (neighbors_.size() == kMaxNeighborCount) return nullptr;
   neighbor_ids_.push_back(id);
-  return neighbors_.emplace_back(new Neighbor{id}).get();
+  return neighbors_.emplace_back(std::make_unique<Neighbor>(id, get_channel(radio_.get_radio_index(id)), node_state_))
+      .get();
+}
+
+const ChannelScheduler& LinkLayer::get_busiest_channel() const {
+  return **std::ranges::max_element(channels_, {},
+                                    [](const auto& channel) { return channel->get_meter().get_utilization(); });
+}
+
+ChannelScheduler& LinkLayer::get_channel(RadioIndex radio_index) {
+  const auto match = std::ranges::find(channels_, radio_index, &ChannelScheduler::get_radio_index);
+  if (match != channels_.end()) return **match;
+  return *channels_.emplace_back(std::make_unique<ChannelScheduler>(radio_index, max_rate_));
+}
+
+void LinkLayer::record_reception(const Reception& reception) {
+  const Neighbor& neighbor = reception.neighbor;
+  const Airtime frame_airtime = neighbor.receiver.get_frame_airtime();
+  const Airtime airtime = frame_airtime > 0ns ? scale_airtime(frame_airtime, reception.size_bytes)
+                                              : neighbor.sender.get_model().compute_airtime(reception.size_bytes);
+  neighbor.channel->get_meter().record_reception(reception.arrival_time, airtime,
+                                                 reception.send_time != neighbor.clock_link_time);
 }
 
 void LinkLayer::remove_departed_neighbors(MonotonicTime now) {
@@ -98,7 +122,8 @@ bool LinkLayer::handle_frame(MonotonicTime now, MonotonicTime arrival_time, Byte
   // Unsigned, because the difference between the times of two boots can be any value.
   const bool is_recent =
       clock_offset && frame->time - expected_time + kMaxLinkTimeError.count() <= 2 * kMaxLinkTimeError.count();
-  const Reception reception{now, arrival_time, *neighbor, frame->time, is_recent};
+  const Reception reception{now, arrival_time, *neighbor, frame->time, bytes.size(), is_recent};
+  record_reception(reception);
   if ((is_recent && !neighbor->replay_filter.accept_frame(*frame)) ||
       !std::visit([&](auto& body) { return handle_body(reception, body); }, frame->body)) {
     ++counters_.stale;
@@ -112,8 +137,8 @@ bool LinkLayer::handle_frame(MonotonicTime now, MonotonicTime arrival_time, Byte
 
 bool LinkLayer::handle_body(const Reception& reception, DataFrame& frame) {
   Neighbor& neighbor = reception.neighbor;
-  if (!reception.is_recent ||
-      !neighbor.receiver.record_frame(reception.arrival_time, reception.send_time, frame.request, true)) {
+  if (!reception.is_recent || !neighbor.receiver.record_data_frame(
+                                  {reception.arrival_time, reception.send_time, frame.request, reception.size_bytes})) {
     return false;
   }
   // A camera with a route sends few beacons, so its data must restore a link that feedback needs.
@@ -125,27 +150,20 @@ bool LinkLayer::handle_body(const Reception& reception, DataFrame& frame) {
 
 bool LinkLayer::handle_body(const Reception& reception, const ProbeFrame& frame) {
   Neighbor& neighbor = reception.neighbor;
+  const LinkReceiver::Frame probe{reception.arrival_time, reception.send_time, frame.request, reception.size_bytes};
   if (!reception.is_recent) {
-    if (frame.via) return false;
     // A new neighbor, a new boot or a replay. The answer changes no state, and this node's own probe finds out which.
     LinkReceiver receiver;
-    receiver.record_frame(reception.arrival_time, reception.send_time, frame.request, false);
+    receiver.record_probe(probe, 0);
     ++counters_.acks;
-    send_frame(reception.now, neighbor.id,
-               receiver.take_ack(reception.now, listener_.make_advertisement(reception.now, &neighbor)));
+    send_control_frame(reception.now, neighbor,
+                       receiver.take_ack(reception.now, listener_.make_advertisement(reception.now, &neighbor)));
     request_probe(reception.now, neighbor);
     if (neighbor.link_length_m == 0) store_position(neighbor, frame.position);
     return false;
   }
-  if (frame.via) {
-    neighbor.common_neighbor = frame.via;
-    if (transmitter_.pacer.get_backlog(reception.now) > kMaxIndirectBacklog) return true;
-    send_indirectly(reception.now, *frame.via, neighbor.id,
-                    neighbor.receiver.answer_indirect_probe(reception.send_time, frame.request,
-                                                            listener_.make_advertisement(reception.now, &neighbor)));
-    return true;
-  }
-  if (!neighbor.receiver.record_frame(reception.arrival_time, reception.send_time, frame.request, false)) return false;
+  if (!neighbor.receiver.record_probe(probe, frame.train_index)) return false;
+  if (frame.via) neighbor.common_neighbor = frame.via;
   store_position(neighbor, frame.position);
   activate(neighbor);
   return true;
@@ -161,11 +179,13 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
     }
     neighbor.receiver = {};
     neighbor.replay_filter = {};
-    neighbor.sender.reset_base_delay();
+    neighbor.sender.get_model().reset_base_delay();
     neighbor.ack_link_time = neighbor.advertisement_link_time = reception.send_time;
     neighbor.base_link_offset = reception.send_time - frame.echo_time;
   }
   if (subtract_link_times(reception.send_time, neighbor.ack_link_time) < 0us) return false;
+  // The copy of a direct ack that has arrived.
+  if (frame.is_indirect && reception.send_time == neighbor.ack_link_time) return true;
   neighbor.ack_link_time = reception.send_time;
 
   // The socket is read before any timeout is handled, so an ack's wait in it need not lengthen the timeout.
@@ -177,9 +197,14 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
           subtract_link_times(reception.send_time - neighbor.base_link_offset, frame.echo_time) - frame.min_ack_delay};
   const bool was_up = neighbor.sender.is_up();
   const std::uint32_t penalty_m = neighbor.get_penalty_m();
-  neighbor.sender.handle_ack(timing, frame, transmitter_);
-  if (!frame.is_indirect && timing.now - timing.echo_time > neighbor.sender.get_base_round_trip() + kLateAckDelay)
-    late_ack_time_ = reception.now;
+  neighbor.sender.handle_ack(timing, frame);
+  if (frame.frame_airtime > 0ns) surveyor_.record_report(reception.now, neighbor, frame.frame_airtime, neighbors_);
+  if (!was_up) {
+    // The neighbor may have moved to another radio, and the link's rate may have changed.
+    neighbor.channel = &get_channel(radio_.get_radio_index(neighbor.id));
+    neighbor.sender.set_channel(*neighbor.channel);
+    surveyor_.record_new_link();
+  }
   if (!frame.is_indirect && frame.answers_probe)
     neighbor.sender.get_health().record_echo(reception.now, frame.echo_time);
   if (get_test_time(neighbor) != kNever) activate(neighbor);
@@ -201,9 +226,11 @@ bool LinkLayer::handle_body(const Reception& reception, const BeaconFrame& frame
 }
 
 bool LinkLayer::handle_body(const Reception& reception, const ForwardedFrame& frame) {
-  if (!reception.is_recent || frame.frame.empty() || !find_neighbor(frame.destination)) return false;
-  transmitter_.pacer.record_frame(reception.now, frame.frame.size());
-  radio_.send(reception.now, frame.destination, frame.frame);
+  const Neighbor* const destination = find_neighbor(frame.destination);
+  if (!reception.is_recent || frame.frame.empty() || !destination) return false;
+  ChannelMeter& meter = destination->channel->get_meter();
+  if (meter.get_backlog(reception.now) > kMaxForwardingBacklog) return true;
+  meter.record_transmission(reception.now, destination->id, write_frame(reception.now, *destination, frame.frame));
   return true;
 }
 
@@ -225,12 +252,14 @@ bool LinkLayer::store_advertisement(const Reception& reception, const Advertisem
   return true;
 }
 
-void LinkLayer::handle_timeouts(MonotonicTime now, Duration price, Duration node_delay) {
-  node_delay_ = node_delay;
+void LinkLayer::begin_batch(MonotonicTime now, Duration price, Duration cpu_delay) {
+  node_state_.price = price;
+  node_state_.cpu_delay = cpu_delay;
+  for (const auto& channel : channels_) channel->begin_batch(now);
   for (Neighbor* const neighbor : active_neighbors_) {
-    neighbor->sender.set_node_delay(node_delay);
+    if (!neighbor->channel->is_open()) continue;
     const bool was_up = neighbor->sender.is_up();
-    neighbor->sender.handle_timeout(now, price, transmitter_);
+    neighbor->sender.handle_timeout(now);
     if (!was_up || neighbor->sender.is_up()) continue;
     radio_.set_link_state(neighbor->id, /*is_up=*/false);
     counters_.link_failures += neighbor->sent_count > 0 ? 1 : 0;
@@ -238,34 +267,43 @@ void LinkLayer::handle_timeouts(MonotonicTime now, Duration price, Duration node
   }
 }
 
-Duration LinkLayer::compute_ack_delay() const {
-  return std::min(kMaxAckWait, transmitter_.pacer.compute_airtime(kAckDelayFrames * kMaxFrameBytes));
-}
-
 MonotonicTime LinkLayer::get_deadline() const {
-  const Duration ack_delay = compute_ack_delay();
-  MonotonicTime deadline = kNever;
+  MonotonicTime deadline = surveyor_.get_deadline();
   for (const Neighbor* const neighbor : active_neighbors_) {
-    deadline = std::min({deadline, neighbor->receiver.get_ack_time(ack_delay), neighbor->sender.get_deadline(),
-                         get_test_time(*neighbor)});
+    const MonotonicTime link_deadline =
+        std::min({neighbor->receiver.get_ack_time(), neighbor->sender.get_deadline(), get_test_time(*neighbor)});
+    deadline = std::min(deadline, std::max(link_deadline, neighbor->channel->get_batch_time()));
   }
   return deadline;
 }
 
-void LinkLayer::send_acks(MonotonicTime now) {
+bool LinkLayer::send_acks(MonotonicTime now) {
   is_grouping_ = true;
-  const Duration ack_delay = compute_ack_delay();
+  bool has_complete_aggregate = false;
+  bool has_incomplete_aggregate = false;
   for (Neighbor* const neighbor : active_neighbors_) {
-    if (now < neighbor->receiver.get_ack_time(ack_delay)) continue;
-    ++counters_.acks;
-    send_frame(now, neighbor->id, neighbor->receiver.take_ack(now, listener_.make_advertisement(now, neighbor)));
+    const LinkReceiver& receiver = neighbor->receiver;
+    if (!receiver.is_ack_pending()) continue;
+    (receiver.is_receiving_aggregate(now) ? has_incomplete_aggregate : has_complete_aggregate) = true;
+    if (now >= receiver.get_ack_time() && neighbor->channel->is_open()) send_ack(now, *neighbor);
   }
+  return has_complete_aggregate || !has_incomplete_aggregate;
 }
 
-void LinkLayer::send_indirectly(MonotonicTime now, NodeId via, NodeId destination, const FrameBody& body) {
-  const ByteView encoded = codec_.encode(destination, get_link_time(now), body);
-  const Bytes frame(encoded.begin(), encoded.end());
-  send_frame(now, via, ForwardedFrame{destination, frame});
+void LinkLayer::send_ack(MonotonicTime now, Neighbor& neighbor) {
+  const bool needs_copy = neighbor.receiver.needs_ack_copy() && neighbor.common_neighbor;
+  AckFrame ack = neighbor.receiver.take_ack(now, listener_.make_advertisement(now, &neighbor));
+  ++counters_.acks;
+  send_control_frame(now, neighbor, ack);
+  if (ack.frame_airtime > 0ns) surveyor_.record_measurement(now, neighbor, ack.frame_airtime);
+  const Neighbor* via = needs_copy ? find_neighbor(*neighbor.common_neighbor) : nullptr;
+  if (needs_copy && (!via || !via->is_responsive())) via = draw_common_neighbor(neighbor);
+  if (!via) return;
+  ack.is_indirect = true;
+  ++counters_.ack_copies;
+  const ByteView encoded = codec_.encode(neighbor.id, get_link_time(now), ack);
+  const boost::container::static_vector<std::uint8_t, kMaxFrameBytes> copy(encoded.begin(), encoded.end());
+  send_control_frame(now, *via, ForwardedFrame{neighbor.id, {copy.data(), copy.size()}});
 }
 
 Neighbor* LinkLayer::draw_common_neighbor(const Neighbor& target, std::optional<NodeId> excluded) {
@@ -275,7 +313,7 @@ Neighbor* LinkLayer::draw_common_neighbor(const Neighbor& target, std::optional<
     if (neighbor.get() == &target || neighbor->id == excluded || neighbor->id.role != Role::kRelay ||
         !neighbor->is_responsive())
       continue;
-    // While the link is down, the target's indirect probes are the best evidence.
+    // While the link is down, the target's probes are the best evidence.
     if (!target.sender.is_up() && neighbor->id == target.common_neighbor) return neighbor.get();
     // The longer of the two links is the one that may not exist. The noise varies the choice among similar relays.
     const double length_m =
@@ -290,16 +328,30 @@ Neighbor* LinkLayer::draw_common_neighbor(const Neighbor& target, std::optional<
   return best;
 }
 
-void LinkLayer::send_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet, bool is_sole_link) {
-  ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
-  ++neighbor.sent_count;
-  if (packet->header.kind <= PacketKind::kBackfill) counters_.data_airtime_bytes += packet->get_airtime_bytes();
-  const Pacer::Prediction prediction =
-      send_frame(now, neighbor.id,
-                 DataFrame{neighbor.sender.make_data_request(), packet->header, now - packet->origin_time,
-                           packet->get_payload(), packet->digest});
-  neighbor.sender.set_node_delay(node_delay_);
-  neighbor.sender.record_transmission(prediction, std::move(packet), is_sole_link);
+void LinkLayer::send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<PacketPointer> packets,
+                               bool is_sole_link) {
+  if (packets.front()->header.kind != PacketKind::kFeedback && std::exchange(is_grouping_, false))
+    frame_grouper_.flush_frames(now, radio_, neighbor.id);
+  LinkSender& sender = neighbor.sender;
+  const bool needs_ack_copy = neighbor.last_probe_via && sender.needs_ack_copy(now, packets);
+  const ChannelScheduler::Aggregate aggregate{neighbor.id, sender.get_timeout(),
+                                              sender.get_estimate(now).reception_rate};
+  for (PacketPointer& packet : packets) {
+    ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
+    ++neighbor.sent_count;
+    if (packet->header.kind <= PacketKind::kBackfill) {
+      counters_.data_airtime_bytes += packet->get_airtime_bytes();
+      surveyor_.record_video(now);
+    }
+    DataFrame frame{sender.make_data_request(), packet->header, now - packet->origin_time, packet->get_payload(),
+                    packet->digest};
+    frame.request.has_successor = &packet != &packets.back();
+    frame.request.needs_ack_copy = needs_ack_copy;
+    const Airtime airtime =
+        write_frame(now, neighbor, codec_.encode(neighbor.id, get_link_time(now), std::move(frame)));
+    sender.record_transmission(neighbor.channel->reserve_airtime(now, aggregate, airtime), std::move(packet),
+                               is_sole_link, needs_ack_copy);
+  }
   activate(neighbor);
 }
 
@@ -308,13 +360,19 @@ void LinkLayer::send_beacon(MonotonicTime now, bool is_solicitation) {
   const ByteView frame = codec_.encode(
       {}, get_link_time(now),
       BeaconFrame{beacon_sequence_++, is_solicitation, position_, listener_.make_advertisement(now, nullptr)});
-  transmitter_.pacer.record_frame(now, frame.size());
+  for (const auto& neighbor : neighbors_) {
+    ChannelMeter& meter = neighbor->channel->get_meter();
+    if (meter.get_access_time() > kMinUnicastAccessTime || neighbor == neighbors_.front())
+      meter.record_transmission(now, neighbor->id, neighbor->sender.get_model().compute_airtime(frame.size()));
+  }
+  counters_.airtime_bytes += frame.size() + kFrameOverheadBytes;
   radio_.broadcast(now, frame);
 }
 
-void LinkLayer::send_probes(MonotonicTime now) {
+void LinkLayer::finish_batch(MonotonicTime now) {
   std::erase_if(active_neighbors_, [&](Neighbor* neighbor) {
     LinkSender& sender = neighbor->sender;
+    if (!neighbor->channel->is_open()) return false;
     // An ack could not tell apart two probes of one batch.
     if (sender.is_probe_due(now)) {
       send_probe(now, *neighbor);
@@ -325,25 +383,39 @@ void LinkLayer::send_probes(MonotonicTime now) {
         !sender.is_idle() || neighbor->receiver.is_ack_pending() || get_test_time(*neighbor) != kNever;
     return !neighbor->is_active;
   });
+  if (node_state_.is_short_of_cpu_time()) surveyor_.postpone_trains(now + kTrainPause);
+  if (Neighbor* const neighbor = surveyor_.take_due_link(now, neighbors_)) send_train(now, *neighbor);
   if (std::exchange(is_grouping_, false)) frame_grouper_.flush_frames(now, radio_, {});
+  for (const auto& channel : channels_) channel->finish_batch(now);
 }
 
 // A silence does not say which direction has faded, or which frames arrived before it. A common neighbor's links fade
-// independently, so asking through it settles that in two round trips, as SWIM's indirect ping does, without
-// duplicates.
+// independently, so an answer that also returns through it settles that without duplicates.
 void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
-  ProbeFrame probe{neighbor.sender.make_probe_request(), position_};
-  ++counters_.probes;
-  neighbor.sender.record_probe(send_frame(now, neighbor.id, probe));
-  // Once every packet has been resent, an answer matters only on a last hop, or to keep a one-way link from going down.
-  const LinkSender& sender = neighbor.sender;
-  const bool needs_link = neighbor.id.role == Role::kGateway || sender.get_silence(now) > kLongSilence;
+  LinkSender& sender = neighbor.sender;
+  // A last hop has no equal, and any link should not go down for lack of probes.
+  const bool is_long_silence = sender.get_silence(now) > kLongSilence;
+  const bool needs_link = neighbor.id.role == Role::kGateway || is_long_silence;
+  if (needs_link) sender.await_link();
+  ProbeFrame probe{sender.make_probe_request(), position_};
+  // On any other link, an answer does not matter once every packet has been resent.
   const std::size_t frame_count = needs_link ? sender.get_unacked_count() : sender.get_in_flight_count();
-  const Neighbor* const via = frame_count > 0 && !sender.is_slow() ? draw_common_neighbor(neighbor) : nullptr;
-  if (!via) return;
-  probe.via = neighbor.last_probe_via = via->id;
-  ++counters_.indirect_probes;
-  send_indirectly(now, via->id, neighbor.id, probe);
+  probe.request.needs_ack_copy =
+      frame_count > 0 && (sender.are_frames_cheap() || (is_long_silence && !node_state_.is_short_of_cpu_time()));
+  if (const Neighbor* const via =
+          probe.request.needs_ack_copy || !neighbor.last_probe_via ? draw_common_neighbor(neighbor) : nullptr)
+    probe.via = neighbor.last_probe_via = via->id;
+  ++counters_.probes;
+  sender.record_probe(now, send_control_frame(now, neighbor, probe));
+}
+
+void LinkLayer::send_train(MonotonicTime now, const Neighbor& neighbor) {
+  ProbeFrame probe{neighbor.sender.make_probe_request(), position_};
+  for (probe.train_index = 1; probe.train_index <= LinkSurveyor::kTrainProbeCount; ++probe.train_index) {
+    probe.request.has_successor = probe.train_index < LinkSurveyor::kTrainProbeCount;
+    send_control_frame(now, neighbor, probe);
+    probe.padded_bytes = LinkSurveyor::kTrainProbeBytes;
+  }
 }
 
 void LinkLayer::continue_test(MonotonicTime now, Neighbor& neighbor) {
@@ -357,40 +429,42 @@ void LinkLayer::continue_test(MonotonicTime now, Neighbor& neighbor) {
     return sender.request_probe(now);
   }
   ++counters_.probes;
-  const Pacer::Prediction prediction = send_frame(
-      now, neighbor.id, ProbeFrame{.request = sender.make_probe_request(), .position = position_, .is_padded = true});
-  sender.get_health().record_test_probe(get_link_time(now), prediction.departure_time + sender.get_base_round_trip());
+  const MonotonicTime departure_time = send_control_frame(
+      now, neighbor,
+      ProbeFrame{.request = sender.make_probe_request(), .position = position_, .padded_bytes = kMaxFrameBytes});
+  sender.get_health().record_test_probe(get_link_time(now), departure_time + sender.get_base_round_trip());
 }
 
-Pacer::Prediction LinkLayer::send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body) {
-  const ByteView frame = codec_.encode(receiver, get_link_time(now), body);
-  const auto* const data = std::get_if<DataFrame>(&body);
-  if (data && data->header.kind != PacketKind::kFeedback && std::exchange(is_grouping_, false)) {
-    frame_grouper_.flush_frames(now, radio_, receiver);
-  }
+MonotonicTime LinkLayer::send_control_frame(MonotonicTime now, const Neighbor& receiver, const FrameBody& body) {
+  const Airtime airtime = write_frame(now, receiver, codec_.encode(receiver.id, get_link_time(now), body));
+  return receiver.channel->get_meter().record_transmission(now, receiver.id, airtime).departure_time;
+}
+
+Airtime LinkLayer::write_frame(MonotonicTime now, const Neighbor& receiver, ByteView frame) {
   if (is_grouping_) {
-    frame_grouper_.add_frame(receiver, frame);
+    frame_grouper_.add_frame(receiver.id, frame);
   } else {
-    radio_.send(now, receiver, frame);
+    radio_.send(now, receiver.id, frame);
   }
-  return transmitter_.pacer.record_frame(now, frame.size());
+  counters_.airtime_bytes += frame.size() + kFrameOverheadBytes;
+  return receiver.sender.get_model().compute_airtime(frame.size());
 }
 
 void LinkLayer::visit_metrics(const MetricVisitor& visitor) const {
   const auto visit = [&](std::string_view name, std::uint64_t count) { visitor(name, static_cast<double>(count)); };
   visit("frames_forwarded_total", counters_.forwarded);
   visit("frames_retried_total", counters_.retried);
-  visit("frames_timed_out_total", transmitter_.speculative_resend_count);
-  visit("frames_resent_spuriously_total", transmitter_.spurious_resend_count);
+  visit("frames_timed_out_total", node_state_.speculative_resend_count);
+  visit("frames_resent_spuriously_total", node_state_.spurious_resend_count);
   visit("frames_malformed_total", counters_.malformed);
   visit("frames_stale_total", counters_.stale);
   visit("link_failures_total", counters_.link_failures);
   visit("acks_sent_total", counters_.acks);
-  visit("indirect_probes_sent_total", counters_.indirect_probes);
+  visit("ack_copies_sent_total", counters_.ack_copies);
   visit("probes_sent_total", counters_.probes);
   visit("beacons_sent_total", counters_.beacons);
   visit("data_airtime_bytes_total", counters_.data_airtime_bytes);
-  visit("control_airtime_bytes_total", transmitter_.pacer.get_total_bytes() - counters_.data_airtime_bytes);
+  visit("control_airtime_bytes_total", counters_.airtime_bytes - counters_.data_airtime_bytes);
 }
 
 }  // namespace ridgeline

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <span>
+
 #include "core/node.h"
 #include "core/random.h"
 #include "mesh/frame_grouper.h"
+#include "mesh/link_surveyor.h"
 #include "mesh/mesh_config.h"
 #include "mesh/mismatch_detector.h"
 #include "mesh/neighbor.h"
@@ -31,16 +34,21 @@ class LinkLayer {
   void set_keys(const MeshKeys& keys) { codec_.set_keys(keys); }
   // Returns false if the frame is malformed or not authentic.
   bool handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView bytes);
-  // `price` is that of the node's route. For `node_delay`, see LinkSender::set_node_delay().
-  void handle_timeouts(MonotonicTime now, Duration price, Duration node_delay);
   // The packets that were lost or timed out. The caller empties the list.
-  [[nodiscard]] std::vector<PacketPointer>& get_retries() { return transmitter_.retries; }
+  [[nodiscard]] std::vector<PacketPointer>& get_retries() { return node_state_.retries; }
 
-  // A batch is send_acks(), any send_packet() and send_beacon() calls, and send_probes().
-  void send_acks(MonotonicTime now);
-  void send_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet, bool is_sole_link);
+  // A batch is begin_batch(), send_acks(), any packets and beacons, and finish_batch().
+  // `price` and `cpu_delay` are those of the node's route.
+  void begin_batch(MonotonicTime now, Duration price, Duration cpu_delay);
+  // Returns false if all that has arrived since the last acks is the start of an aggregate.
+  bool send_acks(MonotonicTime now);
+  // Takes the `packets`. See LinkSender::record_transmission() for `is_sole_link`.
+  void send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<PacketPointer> packets, bool is_sole_link);
+  void send_packet(MonotonicTime now, Neighbor& neighbor, PacketPointer packet, bool is_sole_link) {
+    send_aggregate(now, neighbor, {&packet, 1}, is_sole_link);
+  }
   void send_beacon(MonotonicTime now, bool is_solicitation);
-  void send_probes(MonotonicTime now);
+  void finish_batch(MonotonicTime now);
   // When a link next needs a batch.
   [[nodiscard]] MonotonicTime get_deadline() const;
 
@@ -50,13 +58,15 @@ class LinkLayer {
   Neighbor* draw_common_neighbor(const Neighbor& target, std::optional<NodeId> excluded = {});
   void remove_departed_neighbors(MonotonicTime now);
 
-  [[nodiscard]] Pacer& get_pacer() { return transmitter_.pacer; }
-  [[nodiscard]] const Pacer& get_pacer() const { return transmitter_.pacer; }
+  // One for each radio that has reached a neighbor. Their addresses are stable.
+  [[nodiscard]] const std::vector<std::unique_ptr<ChannelScheduler>>& get_channels() const { return channels_; }
+  // That of the radio with the highest utilization.
+  [[nodiscard]] const ChannelScheduler& get_busiest_channel() const;
   [[nodiscard]] std::uint64_t compute_digest(ByteView payload) const { return codec_.compute_digest(payload); }
   // How often a link has gone down whose Neighbor::sent_count was not 0.
   [[nodiscard]] std::uint64_t get_link_failure_count() const { return counters_.link_failures; }
-  // When an ack last came later than jitter usually explains.
-  [[nodiscard]] MonotonicTime get_late_ack_time() const { return late_ack_time_; }
+  // The airtime bytes of all frames since boot.
+  [[nodiscard]] std::uint64_t get_total_bytes() const { return counters_.airtime_bytes; }
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -67,9 +77,10 @@ class LinkLayer {
     std::uint64_t stale = 0;
     std::uint64_t link_failures = 0;
     std::uint64_t acks = 0;
-    std::uint64_t indirect_probes = 0;
+    std::uint64_t ack_copies = 0;
     std::uint64_t probes = 0;
     std::uint64_t beacons = 0;
+    std::uint64_t airtime_bytes = 0;
     std::uint64_t data_airtime_bytes = 0;
   };
   // A frame's circumstances.
@@ -78,13 +89,15 @@ class LinkLayer {
     MonotonicTime arrival_time;
     Neighbor& neighbor;
     LinkTime send_time = 0;
+    std::size_t size_bytes = 0;
     // The send time agrees with the neighbor's verified clock, so the frame is no replay of an old one.
     bool is_recent = false;
   };
 
   [[nodiscard]] LinkTime get_link_time(MonotonicTime time) const;
-  [[nodiscard]] Duration compute_ack_delay() const;
   Neighbor* add_neighbor(NodeId id);
+  ChannelScheduler& get_channel(RadioIndex radio_index);
+  void record_reception(const Reception& reception);
   void reject_frame(MonotonicTime now, NodeId sender, const Neighbor* neighbor);
   void activate(Neighbor& neighbor);
   void request_probe(MonotonicTime now, Neighbor& neighbor);
@@ -99,8 +112,12 @@ class LinkLayer {
   void send_probe(MonotonicTime now, Neighbor& neighbor);
   // Sends a degraded link's next test probe, unless the test has failed.
   void continue_test(MonotonicTime now, Neighbor& neighbor);
-  void send_indirectly(MonotonicTime now, NodeId via, NodeId destination, const FrameBody& body);
-  Pacer::Prediction send_frame(MonotonicTime now, NodeId receiver, const FrameBody& body);
+  void send_train(MonotonicTime now, const Neighbor& neighbor);
+  void send_ack(MonotonicTime now, Neighbor& neighbor);
+  // Returns the predicted time of the frame's departure.
+  MonotonicTime send_control_frame(MonotonicTime now, const Neighbor& receiver, const FrameBody& body);
+  // Returns the frame's airtime.
+  Airtime write_frame(MonotonicTime now, const Neighbor& receiver, ByteView frame);
 
   Radio& radio_;
   Listener& listener_;
@@ -108,7 +125,7 @@ class LinkLayer {
   Random random_;
   LinkTime clock_origin_;
   FrameCodec codec_;
-  LinkSender::Transmitter transmitter_;
+  LinkSender::NodeState node_state_;
   FrameGrouper frame_grouper_;
   // From the start of a batch until its first packet toward a gateway, or its end.
   bool is_grouping_ = false;
@@ -116,11 +133,12 @@ class LinkLayer {
   // A compact copy of Neighbor::id, for the search.
   std::vector<NodeId> neighbor_ids_;
   std::vector<Neighbor*> active_neighbors_;
-  Duration node_delay_{};
+  std::optional<DataRate> max_rate_;
+  std::vector<std::unique_ptr<ChannelScheduler>> channels_;
+  LinkSurveyor surveyor_;
   std::uint8_t beacon_sequence_ = 0;
-  // Of the latest ack on any link. The pacer needs a time that never decreases.
+  // Of the latest ack on any link. Estimators need a time that never decreases.
   MonotonicTime ack_arrival_time_ = kDistantPast;
-  MonotonicTime late_ack_time_ = kDistantPast;
   Counters counters_;
   MismatchDetector mismatch_detector_;
   decltype(NodeContext::log_warning) log_warning_;

@@ -3,267 +3,253 @@
 namespace ridgeline {
 namespace {
 
-// A packet is resent once this many probes have had no answer. The neighbor answers a probe by two paths, so even one
-// unanswered probe shows that the forward direction has failed. Waiting longer saves the remaining duplicates.
-constexpr int kResendProbeCount = 3;
-// A packet that has already waited this long is resent at the first timeout, unless the route has a queue, or the
-// timeout exceeds the least round trip by so much that jitter explains the silence as well as a fade.
-constexpr Duration kUrgentLateAge = 15ms;
-constexpr Duration kRelaxedLateAge = 80ms;
-constexpr Duration kMaxSpeculationPrice = 15ms;
-constexpr Duration kMaxSpeculationJitter = 11ms;
-// Beyond this, three probes take half of a block's duration, so a route without a queue resends at the first timeout.
-constexpr Duration kLongTimeout = 60ms;
-// A timeout within the airtime of this many frames comes from a slow radio, which has none to spare for needless
-// resends.
-constexpr std::size_t kLongTimeoutFrames = 40;
-// Below this price it does, since no node of the route has a queue.
-constexpr Duration kIdlePrice = 1ms;
+// From any of these on, needless frames would crowd out the video.
+constexpr Duration kMaxSparePrice = 15ms;
+constexpr Duration kMaxSpareCpuDelay = 7ms;
+constexpr Duration kMaxCheapFrameAirtime = 4ms;
+// A packet is resent after this many timeouts that show its loss, and after the last count even without budget.
+constexpr int kUrgentTimeoutCount = 1;
+constexpr int kRelaxedTimeoutCount = 2;
+constexpr int kCongestedTimeoutCount = 3;
+constexpr int kMaxTimeoutCount = 12;
+// The counts fall with a packet's slack: what is left of the wait that it may accumulate on its route, before its block
+// risks being overtaken. One loss may use only a part of that.
+constexpr Duration kMaxRouteWait = 250ms;
+constexpr int kInverseSlackShare = 4;
 // An essential packet that needs more transmissions is on links that also lose most probes, so it waits for none.
 constexpr int kMaxProbedTransmissions = 2;
-// A round trip or ack delay that exceeds the usual one by more is a stall. Counted in full, it would hide the next
-// fade. The first limit covers the queues in two loaded radios.
-constexpr Duration kMaxExcessRoundTrip = 40ms;
-constexpr Duration kMaxExcessAckDelay = 20ms;
-// Only this much of the least round trip delays the next probe, so a long link has several on their way at once.
-constexpr Duration kMaxProbeRoundTrip = 25ms;
-constexpr Duration kMinProbeInterval = 2ms;
-constexpr Duration kMaxProbeInterval = 80ms;
-// An answer through a common neighbor takes three or four hops instead of two, but is not delayed for a batch.
-constexpr double kProbeGain = 1.3;
-// On a sole link, late packets repeat at this share of the timeout, so that they cross as soon as the fade ends.
-constexpr double kRepeatGain = 0.4;
-// After this many, a packet is resent even without budget.
-constexpr int kMaxProbeCount = 10;
-// The probe interval is at least this fraction of the silence so far, which makes the backoff exponential.
-constexpr int kInverseProbeBackoff = 4;
-// Six times the mean of the longest fades. The link then goes down, and routes avoid it.
-constexpr Duration kLinkTimeout = 600ms;
-// The same for a link that packets wait for. A probe needs both directions, so rare ones miss the gaps between fades,
-// and a route that has been withdrawn takes far longer to return than its link.
-constexpr int kAwaitedInverseProbeBackoff = 16;
-constexpr Duration kAwaitedLinkTimeout = 1600ms;
-// A link that is down is probed for this long. After that, the neighbor's beacons or data start the probes again.
-constexpr Duration kMaxProbeDuration = 5s;
-// A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
-constexpr Duration kMaxAckDelay = 45ms;
-constexpr std::size_t kMinWindowSize = 4;
-// With fewer frames, another program's queue in the radio would keep the Pacer's rate from rising.
-constexpr std::size_t kMinRadioWindowSize = 8;
-constexpr Duration kSlowFrameAirtime = 8ms;
-// A link is slow from either of these delays on. An ack waits in the nodes at both ends, and behind a burst.
-constexpr Duration kMinStandingDelay = 60ms;
-constexpr Duration kMinNodeDelay = 7ms;
-constexpr int kAckWaitPerNodeDelay = 3;
-// These keep the time until a dead neighbor's link goes down below 2 s.
-constexpr Duration kMaxSlowTimeout = 600ms;
-constexpr Duration kMaxSlowLinkTimeoutIncrease = 1s;
-constexpr Duration kMaxSlowProbeInterval = 300ms;
-// A slow link's queue drains once it is avoided, but would return with the next burst.
-constexpr Duration kLagLifetime = 10s;
-constexpr Duration kMaxLag = 200ms;
-// After that lag, the link gets no whole burst until its window has grown again.
-constexpr std::size_t kSlowLinkWindowSize = 4;
+// Where a higher share of the missing acks had been lost themselves, a timeout says little.
+constexpr double kMaxAckLossShare = 0.2;
+// A copy of an ack saves a probe's round trip, and costs two wake-ups and channel accesses. That pays for urgent
+// packets that have already waited this long, on a radio with a lower access time.
+constexpr Duration kMinAckCopyWait = 25ms;
+constexpr Duration kMaxAckCopyAccessTime = 50us;
+// An ack waits for the CPU in the nodes at both ends, and behind a burst.
+constexpr int kTimeoutPerCpuDelay = 4;
+constexpr Duration kMaxTimeout = 600ms;
+constexpr double kMaxRetryWeight = 0.5;
+// A longer timeout comes from jitter or a queue, which repeats would only lengthen.
+constexpr Duration kMaxRepeatTimeout = 20ms;
+// The interval of the probes that packets wait for, as a share of the timeout, and their greatest share of the airtime.
+constexpr double kAwaitedProbeGain = 0.4;
+constexpr int kInverseProbeShare = 20;
+constexpr std::size_t kProbeBytes = 32;
+// While the radio is stalled, the interval is at least this fraction of the stall.
+constexpr int kInverseStallBackoff = 3;
+// A withdrawn route takes far longer to return than its link. This keeps a dead neighbor's detection below 2 s.
+constexpr Duration kMaxLinkTimeoutExtension = 1s;
 
 }  // namespace
+
+bool LinkSender::NodeState::is_short_of_cpu_time() const { return cpu_delay > kMaxSpareCpuDelay; }
+
+LinkSender::LinkSender(ChannelScheduler& channel, NodeState& node) : channel_(&channel), node_(node) {
+  model_.assume_frame_airtime(channel.get_frame_airtime());
+}
+
+// A link that has been idle has no recent round trips, so the waits of its radio and its route count as well.
+Duration LinkSender::get_timeout() const {
+  return std::min(kMaxTimeout,
+                  std::max({model_.get_timeout(), model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait(),
+                            kTimeoutPerCpuDelay * node_.cpu_delay}));
+}
+
+bool LinkSender::has_long_timeout() const {
+  return has_spare_capacity() && kInverseSlackShare * get_timeout() > kMaxRouteWait;
+}
+
+bool LinkSender::are_frames_cheap() const {
+  return !node_.is_short_of_cpu_time() && model_.get_frame_airtime() < kMaxCheapFrameAirtime;
+}
+
+bool LinkSender::has_spare_capacity() const { return node_.price < kMaxSparePrice && are_frames_cheap(); }
+
+bool LinkSender::tolerates_fades() const {
+  return node_.has_retries && channel_->get_meter().get_retry_weight() < kMaxRetryWeight;
+}
+
+bool LinkSender::can_send(MonotonicTime now) const {
+  return (!is_silent() || tolerates_fades()) && !is_window_full() && channel_->has_room(now, is_silent());
+}
+
+bool LinkSender::needs_ack_copy(MonotonicTime now, std::span<const PacketPointer> packets) const {
+  if (!node_.has_retries || channel_->get_meter().get_access_time() > kMaxAckCopyAccessTime) return false;
+  if (is_silent()) return are_frames_cheap();
+  return has_spare_capacity() && model_.get_ack_loss_share() > kMaxAckLossShare &&
+         std::ranges::any_of(packets, [&](const PacketPointer& packet) {
+           return packet->is_urgent() && now - packet->origin_time >= kMinAckCopyWait;
+         });
+}
 
 AckRequest LinkSender::make_data_request() const {
   return {static_cast<std::uint16_t>((sequence_ + 1) % kLinkSequenceCount),
           static_cast<std::uint16_t>(frames_.size() + 1)};
 }
 
-void LinkSender::record_transmission(const Pacer::Prediction& prediction, PacketPointer packet, bool is_sole_link) {
+void LinkSender::record_transmission(const ChannelScheduler::Reservation& reservation, PacketPointer packet,
+                                     bool is_sole_link, bool has_ack_copy) {
   sequence_ = make_data_request().sequence;
-  standing_delay_.expire_samples(prediction.send_time);
-  if (is_idle()) deadline_ = prediction.departure_time + get_timeout();
-  frames_.push_back({std::move(packet), prediction, is_sole_link});
+  const bool is_conclusive = has_ack_copy || model_.get_ack_loss_share() <= kMaxAckLossShare;
+  frames_.push_back({std::move(packet), reservation, is_sole_link, is_conclusive});
+  if (frames_.front().get_send_time() != reservation.prediction.send_time) return;
+  // A copy takes one more hop.
+  const Duration copy_delay = has_ack_copy ? model_.get_min_round_trip() / 2 : 0us;
+  loss_detector_.set_ack_deadline(reservation.prediction.departure_time + get_timeout() + copy_delay);
 }
 
 AckRequest LinkSender::make_probe_request() const {
   return {sequence_, static_cast<std::uint16_t>(std::max<std::size_t>(frames_.size(), 1))};
 }
 
-void LinkSender::record_probe(const Pacer::Prediction& prediction) {
-  const MonotonicTime departure_time = prediction.departure_time;
-  probes_.push_back(prediction);
-  ++probe_count_;
-  // The silence includes any pause of this node, during which it sent no probe.
-  const Duration silence = std::min(get_silence(departure_time), is_up_ ? kLinkTimeout : kMaxProbeDuration);
-  const Duration timeout = round_trip_.get_timeout() - std::max(0us, get_base_round_trip() - kMaxProbeRoundTrip);
-  const auto interval =
-      std::chrono::duration_cast<Duration>(timeout * (std::exchange(is_repeating_, false) ? kRepeatGain : kProbeGain));
-  const Duration backoff = silence / (is_awaited_ ? kAwaitedInverseProbeBackoff : kInverseProbeBackoff);
-  deadline_ = departure_time + std::max({std::clamp(interval, kMinProbeInterval, kMaxProbeInterval), backoff,
-                                         std::min(get_slow_delay(), kMaxSlowProbeInterval)});
+Duration LinkSender::compute_min_probe_interval() const {
+  if (!are_frames_cheap()) return get_timeout();
+  const Airtime airtime = model_.compute_airtime(kProbeBytes) + channel_->get_meter().get_access_time();
+  return std::max({std::chrono::duration_cast<Duration>(kAwaitedProbeGain * get_timeout()),
+                   std::chrono::ceil<Duration>(kInverseProbeShare * airtime)});
 }
 
-void LinkSender::request_probe(MonotonicTime now) {
-  if (!is_silent()) silence_time_ = deadline_ = now;
+void LinkSender::record_probe(MonotonicTime now, MonotonicTime departure_time) {
+  probe_backlog_ = departure_time - now;
+  // The answer may return through a common neighbor, which takes one more hop.
+  const Duration timeout = std::min(get_timeout() + model_.get_min_round_trip() / 2, kMaxTimeout / 2);
+  const Duration stall_interval = channel_->get_stall_duration(now) / kInverseStallBackoff;
+  loss_detector_.record_probe(departure_time, timeout,
+                              std::max(std::min(compute_min_probe_interval(), timeout), stall_interval));
 }
 
-void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack, Transmitter& transmitter) {
+void LinkSender::await_link() {
+  if (is_silent()) loss_detector_.await_link(compute_min_probe_interval());
+}
+
+void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack) {
   // The frames after the acked one may still be on their way. A link keeps order, so the others' fate is known.
   const std::size_t later_count = (sequence_ - ack.range.sequence) % kLinkSequenceCount;
   const std::size_t resolved_count = frames_.size() - std::min(later_count, frames_.size());
   const bool echoes_data = resolved_count > 0 && ack.received[0] && !ack.answers_probe;
+  const auto reservation =
+      resolved_count > 0 ? frames_[resolved_count - 1].reservation : ChannelScheduler::Reservation{};
+  ChannelScheduler::DelaySample sample{.round_trip = timing.now - timing.echo_time, .ack_delay = ack.max_ack_delay};
+  sample.lost_airtime = resolve_frames(timing.now, ack, resolved_count);
+  channel_->confirm_departure(reservation);
+  sample.excess_delay = model_.add_one_way_delay(timing.now, timing.one_way_delay);
+  // When a radio slows, its links fall silent, and most acks answer probes.
+  const ChannelScheduler::Reservation probe{{timing.echo_time, timing.echo_time + probe_backlog_}};
+  if (echoes_data || (is_silent() && is_up())) channel_->add_delay_sample(echoes_data ? reservation : probe, sample);
   if (!ack.is_indirect) {
-    add_delay_samples(timing, ack, echoes_data ? &frames_[resolved_count - 1] : nullptr, transmitter.pacer);
-    resize_window(timing.now, ack.max_ack_delay, transmitter.pacer);
+    // The timer runs for the oldest aggregate, which waited longest for this ack.
+    const MonotonicTime departure_time = echoes_data ? reservation.prediction.departure_time : timing.echo_time;
+    model_.add_round_trip(timing.now, sample.round_trip - ack.min_ack_delay);
+    model_.add_ack_time(
+        timing.now - departure_time +
+        std::max(0us, ack.max_ack_delay - std::chrono::round<std::chrono::milliseconds>(ack.min_ack_delay)));
   }
 
+  loss_detector_.record_ack();
+  // The neighbor has waited in vain for the rest of an aggregate, and has just shown that its acks arrive.
+  for (SentFrame& frame : frames_) {
+    if (!echoes_data || frame.get_send_time() != reservation.prediction.send_time) break;
+    frame.is_timeout_conclusive |= ack.range.has_successor && ack.min_ack_delay >= kMinSuccessorTimeout;
+  }
+  // The oldest unacked frame arrived after the acked one, however long the radio has held both.
+  loss_detector_.set_ack_deadline(frames_.empty() ? kNever
+                                                  : std::max(compute_ack_deadline(), timing.now + get_timeout() / 2));
+}
+
+MonotonicTime LinkSender::compute_ack_deadline() const {
+  const auto end = std::ranges::find_if(
+      frames_, [&](const SentFrame& frame) { return frame.get_send_time() != frames_.front().get_send_time(); });
+  return std::prev(end)->get_departure_time() + get_timeout();
+}
+
+Airtime LinkSender::resolve_frames(MonotonicTime now, const AckFrame& ack, std::size_t frame_count) {
+  // A direct ack that came in time says nothing about the cause of timeouts.
+  if (frame_count > 0 && (is_silent() || ack.is_indirect))
+    model_.add_missing_ack(frame_count <= ack.range.span && ack.received[frame_count - 1]);
+  const MonotonicTime newest_send_time = frame_count > 0 ? frames_[frame_count - 1].get_send_time() : kNever;
+  Airtime lost_airtime{};
   int received_count = 0;
   std::size_t received_bytes = 0;
   std::size_t lost_bytes = 0;
-  for (std::size_t bit = resolved_count; bit-- > 0; frames_.pop_front()) {
+  for (std::size_t bit = frame_count; bit-- > 0; frames_.pop_front()) {
     SentFrame& frame = frames_.front();
     abandoned_count_ -= frame.is_abandoned ? 1 : 0;
     const bool is_received = bit < ack.range.span && ack.received[bit];
-    (is_received ? received_bytes : lost_bytes) += frame.packet->payload.size();
-    detect_overflow(timing.now, frame, is_received, transmitter);
+    const std::size_t size_bytes = frame.packet->payload.size();
+    (is_received ? received_bytes : lost_bytes) += size_bytes;
+    detect_overflow(now, frame, is_received);
     if (is_received) {
       frame.packet->is_acked = true;
-      transmitter.resend_budget.record_delivery();
+      node_.resend_budget.record_delivery();
       ++received_count;
-      transmitter.spurious_resend_count += frame.is_abandoned ? 1 : 0;
-    } else if (frame.is_abandoned) {
-      transmitter.resend_budget.refund_token();
+      node_.spurious_resend_count += frame.is_abandoned ? 1 : 0;
+      continue;
+    }
+    if (frame.get_send_time() == newest_send_time) lost_airtime += model_.compute_airtime(size_bytes);
+    if (frame.is_abandoned) {
+      node_.resend_budget.refund_token();
     } else {
-      transmitter.retries.push_back(std::move(frame.packet));
+      node_.retries.push_back(std::move(frame.packet));
     }
   }
-  if (resolved_count > 0) estimator_.add_data(timing.now, received_count, static_cast<int>(resolved_count));
-  health_.record_ack(timing.now, ack.is_indirect, received_bytes, lost_bytes);
-
-  if (ack.is_direct_probe_lost && is_silent()) return;
-  is_up_ = true;
-  silence_time_ = kNever;
-  probe_count_ = 0;
-  // The oldest unacked frame arrived after the acked one, however long the radio has held both.
-  const MonotonicTime departure_time = frames_.empty() ? kNever : frames_.front().prediction.departure_time;
-  deadline_ = frames_.empty() ? kNever : std::max(departure_time + get_timeout(), timing.now + get_timeout() / 2);
+  if (lost_bytes > 0) channel_->get_meter().record_loss(model_.compute_airtime(lost_bytes));
+  if (frame_count > 0) model_.get_reception().add_data(now, received_count, static_cast<int>(frame_count));
+  health_.record_ack(now, ack.is_indirect, received_bytes, lost_bytes);
+  return lost_airtime;
 }
 
-void LinkSender::detect_overflow(MonotonicTime now, const SentFrame& frame, bool is_received,
-                                 Transmitter& transmitter) {
+void LinkSender::detect_overflow(MonotonicTime now, const SentFrame& frame, bool is_received) {
   // Control packets lead a batch, and being short, they are lost less often.
   if (frame.packet->header.kind > PacketKind::kBackfill) return;
-  if (frame.prediction.send_time != batch_.send_time) {
-    if (transmitter.overflow_detector.add_batch(batch_.is_first_received, batch_.is_last_received))
-      transmitter.pacer.record_overflow(now);
-    batch_ = {frame.prediction.send_time, is_received};
+  if (frame.get_send_time() != batch_.send_time) {
+    channel_->add_batch_result(now, batch_.is_first_received, batch_.is_last_received);
+    batch_ = {frame.get_send_time(), is_received};
   }
   batch_.is_last_received = is_received;
 }
 
-void LinkSender::add_delay_samples(const AckTiming& timing, const AckFrame& ack, const SentFrame* echoed_frame,
-                                   Pacer& pacer) {
-  const Duration excess_delay = base_delay_.add_sample(timing.now, timing.one_way_delay);
-  // When the radio slows, every link falls silent, and most acks answer probes. A long ack delay may have been clamped.
-  const std::optional<Pacer::Prediction> probe = take_probe(timing.echo_time);
-  const Pacer::Prediction* prediction = probe && ack.min_ack_delay <= kMaxAckDelay ? &*probe : nullptr;
-  if (echoed_frame) prediction = &echoed_frame->prediction;
-  const Duration lag =
-      prediction ? pacer.add_delay_sample(timing.now, *prediction, excess_delay, base_delay_.is_settled()) : 0us;
-  if (lag > get_lag(timing.now)) {
-    lag_ = std::min(lag, kMaxLag);
-    lag_time_ = timing.now;
-    if (lag_ == kMaxLag) window_size_ = kSlowLinkWindowSize;
-  }
-  // The timer runs for the oldest unacked frame, which waited longest for this ack.
-  const MonotonicTime departure_time = echoed_frame ? echoed_frame->prediction.departure_time : timing.echo_time;
-  base_round_trip_.add_sample(timing.now, timing.now - timing.echo_time - ack.min_ack_delay);
-  standing_delay_.add_sample(timing.now, timing.now - timing.echo_time - get_base_round_trip());
-  const Duration round_trip = std::min(timing.now - departure_time - ack.min_ack_delay,
-                                       get_base_round_trip() + kMaxExcessRoundTrip + pacer.get_ambient_delay());
-  const Duration ack_delay = std::min(ack.max_ack_delay, round_trip_.get_timeout() + kMaxExcessAckDelay);
-  round_trip_.add_sample(std::max(0us, round_trip) + ack_delay);
-}
-
-bool LinkSender::has_long_timeout(const Pacer& pacer, Duration price) const {
-  const Duration slow_radio_timeout =
-      price < kIdlePrice ? 0us : pacer.compute_airtime(kLongTimeoutFrames * kMaxFrameBytes);
-  return round_trip_.get_timeout() > std::max(kLongTimeout, slow_radio_timeout);
-}
-
-Duration LinkSender::get_slow_delay() const {
-  const Duration standing_delay = standing_delay_.get_delay();
-  return std::max(standing_delay > kMinStandingDelay ? standing_delay : 0us,
-                  node_delay_ > kMinNodeDelay ? kAckWaitPerNodeDelay * node_delay_ : 0us);
-}
-
-Duration LinkSender::get_timeout() const {
-  return std::max(round_trip_.get_timeout(), std::min(get_slow_delay() * 3 / 2, kMaxSlowTimeout));
-}
-
-Duration LinkSender::get_lag(MonotonicTime now) const {
-  const Duration age = now - lag_time_;
-  return age < kLagLifetime ? lag_ - lag_ * age.count() / kLagLifetime.count() : 0us;
-}
-
-std::optional<Pacer::Prediction> LinkSender::take_probe(MonotonicTime echo_time) {
-  // The echoed time is a difference of two rounded ones.
-  constexpr Duration kTolerance = LinkTicks{2};
-  std::optional<Pacer::Prediction> probe;
-  for (; !probes_.empty() && probes_.front().send_time <= echo_time + kTolerance; probes_.pop_front()) {
-    if (probes_.front().send_time >= echo_time - kTolerance) probe = probes_.front();
-  }
-  return probe;
-}
-
-// Additive increase and multiplicative decrease, so that the senders to one slow node share it evenly.
-void LinkSender::resize_window(MonotonicTime now, Duration ack_delay, const Pacer& pacer) {
-  const std::size_t min_size = ack_delay > kMaxAckDelay ? kMinWindowSize : kMinRadioWindowSize;
-  // A slow radio's rate is uncertain, and its own retries hide from the Pacer, so the window bounds its queue too.
-  if (standing_delay_.get_delay() > kMinStandingDelay && pacer.compute_airtime(kMaxFrameBytes) > kSlowFrameAirtime)
-    ack_delay = std::max(ack_delay, standing_delay_.get_delay());
-  if (ack_delay <= kMaxAckDelay) {
-    window_size_ = std::min(window_size_ + 1, kAckWindowSize);
-  } else if (now - window_time_ > ack_delay) {
-    window_time_ = now;
-    window_size_ = std::max(std::min(window_size_, frames_.size()) * 3 / 4, min_size);
-  }
-}
-
-void LinkSender::handle_timeout(MonotonicTime now, Duration price, Transmitter& transmitter) {
-  if (now < deadline_) return;
-  silence_time_ = std::min(silence_time_, now);
-  if (!frames_.empty()) is_awaited_ = !transmitter.has_retries && frames_.back().is_sole_link;
-  const Duration link_timeout =
-      (is_awaited_ ? kAwaitedLinkTimeout : kLinkTimeout) + std::min(2 * get_slow_delay(), kMaxSlowLinkTimeoutIncrease);
-  const bool has_failed = get_silence(now) > link_timeout && probe_count_ > kResendProbeCount;
-  const Duration jitter = round_trip_.get_timeout() - get_base_round_trip();
-  const bool may_speculate =
-      price < kMaxSpeculationPrice &&
-      jitter < std::max(kMaxSpeculationJitter, 2 * get_base_round_trip() - kMaxSpeculationJitter);
-  const bool is_probing_too_slow = price < kMaxSpeculationPrice && has_long_timeout(transmitter.pacer, price);
+void LinkSender::handle_timeout(MonotonicTime now) {
+  if (now < get_deadline()) return;
+  const Duration timeout = get_timeout();
+  const bool has_no_alternative = !frames_.empty() && frames_.back().is_sole_link;
+  const Duration extension = has_no_alternative && !node_.has_retries ? kMaxLinkTimeoutExtension : 2 * timeout;
+  const bool has_failed = loss_detector_.handle_timeout(now, std::min(extension, kMaxLinkTimeoutExtension));
+  if (has_no_alternative) await_link();
   for (SentFrame& frame : frames_) {
-    if (frame.is_abandoned) continue;
-    const bool is_urgent = frame.packet->is_urgent();
-    const bool is_late =
-        may_speculate && now - frame.packet->origin_time > (is_urgent ? kUrgentLateAge : kRelaxedLateAge);
-    const bool is_urgent_on_sole_link = is_urgent && frame.is_sole_link;
-    const bool is_essential = frame.packet->is_essential();
-    const bool skips_probes =
-        !is_slow() && (is_probing_too_slow || is_urgent_on_sole_link || is_late ||
-                       (is_essential && frame.packet->transmission_count > kMaxProbedTransmissions));
-    const bool repeats = is_urgent_on_sole_link && is_late;
-    const bool is_overdue = now >= frame.prediction.departure_time + get_timeout();
-    is_repeating_ |= repeats;
-    frame.is_abandoned = has_failed || repeats ||
-                         (is_overdue && (skips_probes || probe_count_ >= kResendProbeCount) &&
-                          (probe_count_ >= kMaxProbeCount || transmitter.resend_budget.take_token(is_essential)));
-    if (!frame.is_abandoned) continue;
-    transmitter.retries.push_back(frame.packet);
-    ++abandoned_count_;
-    ++transmitter.speculative_resend_count;
+    if (!frame.is_abandoned && (has_failed || should_resend(now, frame, timeout))) abandon_frame(frame);
   }
-  if (!has_failed) return;
-  is_up_ = false;
+  if (!has_failed || frames_.empty()) return;
+  channel_->confirm_departure(frames_.back().reservation);
   frames_.clear();
   abandoned_count_ = 0;
-  if (get_silence(now) < kMaxProbeDuration) return;
-  silence_time_ = deadline_ = kNever;
-  probe_count_ = 0;
+}
+
+// A timeout does not say whether the frame or its ack was lost, and a needless resend takes airtime all the way to the
+// gateway. An unanswered probe does show a fade toward the neighbor, since its answer returns on two paths.
+bool LinkSender::should_resend(MonotonicTime now, const SentFrame& frame, Duration timeout) {
+  const Packet& packet = *frame.packet;
+  // Repeated with each probe, the packet crosses as soon as the fade ends.
+  if (frame.is_sole_link && packet.is_urgent() && has_spare_capacity() && tolerates_fades() &&
+      timeout < kMaxRepeatTimeout)
+    return true;
+  const auto timeout_count = static_cast<int>(
+      std::min<std::int64_t>((now - frame.get_departure_time()) / timeout, loss_detector_.get_probe_count() + 1));
+  if (timeout_count == 0) return false;
+  int required_count = kCongestedTimeoutCount;
+  if (has_spare_capacity()) {
+    const bool keeps_failing = packet.is_essential() && packet.transmission_count > kMaxProbedTransmissions;
+    const Duration slack = keeps_failing ? 0us : kMaxRouteWait - (now - packet.origin_time);
+    required_count = std::min(packet.is_urgent() ? kUrgentTimeoutCount : kRelaxedTimeoutCount,
+                              static_cast<int>(slack / (kInverseSlackShare * timeout)));
+  }
+  return timeout_count - (frame.is_timeout_conclusive ? 0 : 1) >= required_count &&
+         (timeout_count >= kMaxTimeoutCount || node_.resend_budget.take_token(packet.is_essential()));
+}
+
+void LinkSender::abandon_frame(SentFrame& frame) {
+  frame.is_abandoned = true;
+  node_.retries.push_back(frame.packet);
+  ++abandoned_count_;
+  ++node_.speculative_resend_count;
 }
 
 }  // namespace ridgeline

@@ -10,8 +10,8 @@ namespace ridgeline {
 // Smooths a node's queueing delay, its wait for the CPU, and the share of time that its radio is busy.
 class LoadMeter {
  public:
-  // `socket_delay` is the longest wait of a frame since the last sample. `busy_time` counts from boot.
-  void add_sample(MonotonicTime now, Duration socket_delay, Duration queue_delay, Duration busy_time) {
+  // `socket_delay` is the longest wait of a frame since the last sample.
+  void add_sample(MonotonicTime now, Duration socket_delay, Duration queue_delay, double utilization) {
     const double elapsed_s = to_seconds(now - std::exchange(sample_time_, now));
     const double window_s = elapsed_s + to_seconds(kSmoothingTime);
     // A sample after a long sleep says nothing about that sleep.
@@ -23,8 +23,7 @@ class LoadMeter {
     const double socket_s = to_seconds(std::clamp(socket_delay, 0us, max_delay));
     socket_delay_s_ += (socket_s * std::min(socket_s, elapsed_s) - socket_delay_s_ * elapsed_s) /
                        (elapsed_s + to_seconds(kSocketSmoothingTime));
-    utilization_ += (to_seconds(busy_time - std::exchange(busy_time_, busy_time)) - utilization_ * elapsed_s) /
-                    (elapsed_s + to_seconds(kUtilizationSmoothingTime));
+    utilization_ = utilization;
   }
 
   // The node's price is its smoothed delay. The queue itself integrates any excess load, so no controller needs to, and
@@ -39,8 +38,6 @@ class LoadMeter {
  private:
   // Longer than the burst of a keyframe.
   static constexpr Duration kSmoothingTime = 120ms;
-  // Longer than a cost takes to reach the nodes that react to it, or their traffic oscillates between routes.
-  static constexpr Duration kUtilizationSmoothingTime = 300ms;
   // Cameras may send as rarely as once per block.
   static constexpr Duration kSocketSmoothingTime = 500ms;
   // The longest tick of the runtime.
@@ -54,7 +51,6 @@ class LoadMeter {
   double utilization_ = 0;
   Duration queue_delay_{};
   Duration previous_socket_delay_{};
-  Duration busy_time_{};
   MonotonicTime sample_time_ = kDistantPast;
 };
 

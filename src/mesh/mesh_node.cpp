@@ -77,19 +77,15 @@ void MeshNode::send_packet(MonotonicTime now, PacketHeader header, ByteView payl
 
 MonotonicTime MeshNode::poll(MonotonicTime now) {
   ++counters_.polls;
-  load_.add_sample(now, socket_delay_, get_queue_delay(now), links_.get_pacer().get_busy_time());
-  const MonotonicTime batch_time = links_.get_pacer().get_batch_time();
-  if (now < batch_time) {
-    socket_delay_ = 0us;
-    return batch_time;
-  }
+  load_.add_sample(now, socket_delay_, get_queue_delay(now),
+                   links_.get_busiest_channel().get_meter().get_utilization());
   beacon_scheduler_.set_cpu_delay(forwarder_.compute_node_delay());
   forwarder_.handle_timeouts(now);
   // The order matters: each step may give the next one work.
   MonotonicTime deadline = update_routes(now);
   deadline = std::min(deadline, send_batch(now));
   socket_delay_ = 0us;
-  return std::max(links_.get_pacer().get_batch_time(), std::min(deadline, links_.get_deadline()));
+  return std::min(deadline, links_.get_deadline());
 }
 
 MonotonicTime MeshNode::update_routes(MonotonicTime now) {
@@ -106,7 +102,7 @@ MonotonicTime MeshNode::update_routes(MonotonicTime now) {
     reprice_time_ = now + kRepriceInterval;
     for (Route& route : routes) {
       if (!route.is_reachable()) continue;
-      router_.update_costs(route, load_, links_.get_pacer(), forwarder_.get_shortage());
+      router_.update_costs(route, load_, links_.get_busiest_channel().get_meter(), forwarder_.get_shortage());
       if (self_.role == Role::kGateway) route.surcharge_m = uplink_surcharge_m_;
     }
     beacon_scheduler_.announce_changes(now, routes);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "mesh/channel_scheduler.h"
 #include "mesh/link_receiver.h"
 #include "mesh/link_sender.h"
 #include "mesh/replay_filter.h"
@@ -14,6 +15,10 @@ namespace ridgeline {
 inline constexpr std::uint32_t kDegradedLinkPenaltyM = 100'000;
 
 struct Neighbor {
+  // `radio_channel` and `node` must outlive it.
+  Neighbor(NodeId neighbor_id, ChannelScheduler& radio_channel, LinkSender::NodeState& node)
+      : id(neighbor_id), sender(radio_channel, node), channel(&radio_channel) {}
+
   NodeId id;
   // 0 until a beacon or a probe has given the neighbor's position.
   std::uint32_t link_length_m = 0;
@@ -24,6 +29,8 @@ struct Neighbor {
   bool is_advertisement_indirect = false;
   LinkSender sender;
   LinkReceiver receiver;
+  // That of the radio that reaches it.
+  ChannelScheduler* channel;
   Position position;
   // Its LinkTime minus this node's. Empty until it has echoed a recent time of this node.
   std::optional<LinkTime> clock_offset;
@@ -35,11 +42,15 @@ struct Neighbor {
   LinkTime ack_link_time = 0;
   LinkTime advertisement_link_time = 0;
   MonotonicTime last_heard_time;
-  // The common neighbor that the latest indirect probe went through.
+  // The common neighbor that this node's latest probe named.
   std::optional<NodeId> last_probe_via;
-  // The relay that its latest indirect probe came through, which is known to have links to both nodes.
+  // The relay that its latest probe named, through which copies of acks return to it.
   std::optional<NodeId> common_neighbor;
   ReplayFilter replay_filter;
+  // The last frame airtime that this node has reported to it.
+  Airtime incoming_airtime{};
+  // When the link last got a train of probes.
+  MonotonicTime train_time = kDistantPast;
   // Data frames sent since the last telemetry report.
   std::uint32_t sent_count = 0;
   // The link has an ack to send, awaits one, or is being tested.
@@ -60,6 +71,7 @@ struct Neighbor {
   [[nodiscard]] std::uint32_t get_penalty_m() const {
     return sender.get_health().is_degraded() ? kDegradedLinkPenaltyM : 0;
   }
+  [[nodiscard]] bool can_send(MonotonicTime now) const { return sender.can_send(now); }
   [[nodiscard]] bool is_responsive() const { return sender.is_up() && !sender.is_silent(); }
 };
 

@@ -30,8 +30,7 @@ class Relay final : public MeshNode {
           now + (last_report_.time == kDistantPast ? kMinTelemetryInterval + draw_duration(kTelemetryInterval)
                                                    : kTelemetryInterval);
       send_telemetry(now);
-      const Pacer& pacer = get_links().get_pacer();
-      last_report_ = {now, pacer.get_busy_time(), pacer.get_total_bytes(), get_links().get_link_failure_count(),
+      last_report_ = {now, sum_busy_times(), get_links().get_total_bytes(), get_links().get_link_failure_count(),
                       std::exchange(peak_price_, 0us) > kBottleneckPrice};
     }
     const MonotonicTime deadline = MeshNode::poll(now);
@@ -55,16 +54,21 @@ class Relay final : public MeshNode {
 
   Duration draw_duration(Duration bound) { return Duration{random_.draw_index(bound.count())}; }
 
+  [[nodiscard]] Duration sum_busy_times() const {
+    Duration busy_time{};
+    for (const auto& channel : get_links().get_channels()) busy_time += channel->get_meter().get_busy_time();
+    return busy_time;
+  }
+
   void send_telemetry(MonotonicTime now) {
     const Route* const route = get_routing_table().find_nearest_route();
     if (!route) return;
-    const Pacer& pacer = get_links().get_pacer();
-    const double busy_s = to_seconds(std::max(1us, pacer.get_busy_time() - last_report_.busy_time));
+    const double busy_s = to_seconds(std::max(1us, sum_busy_times() - last_report_.busy_time));
     RelayTelemetry telemetry{
         .relay = id_,
         .utilization = busy_s / to_seconds(now - std::max(boot_time_, last_report_.time)),
         .queue_delay_ms = to_milliseconds(peak_price_),
-        .rate_mbit_s = static_cast<double>(pacer.get_total_bytes() - last_report_.total_bytes) * 8e-6 / busy_s};
+        .rate_mbit_s = static_cast<double>(get_links().get_total_bytes() - last_report_.total_bytes) * 8e-6 / busy_s};
     telemetry.info = get_node_info_();
     double sent_count = 0;
     for (const auto& neighbor : get_links().get_neighbors()) sent_count += neighbor->sent_count;

@@ -14,9 +14,9 @@ class ReplayFilter {
   // Records `frame`, and returns false if it is a repetition, or older than another of its type.
   bool accept_frame(const RadioFrame& frame) {
     if (std::holds_alternative<DataFrame>(frame.body)) return true;
-    // Indirect probes take a longer path than direct ones, so they are ordered apart, at the index of data frames.
-    const auto* const probe = std::get_if<ProbeFrame>(&frame.body);
-    Newest& newest = newest_frames_[probe && probe->via ? 0 : frame.body.index()];
+    // Copies of acks take a longer path than direct ones, so they are ordered apart, at the index of data frames.
+    const auto* const ack = std::get_if<AckFrame>(&frame.body);
+    Newest& newest = newest_frames_[ack && ack->is_indirect ? 0 : frame.body.index()];
     const LinkTicks elapsed = newest.tags.empty() ? LinkTicks{1} : subtract_link_times(frame.time, newest.time);
     if (elapsed > 0us) newest = {frame.time};
     if (elapsed < 0us || newest.tags.size() == kMaxTagCount || std::ranges::count(newest.tags, frame.tag) > 0)

@@ -9,6 +9,7 @@ namespace {
 constexpr double kProgressExponent = 8;
 // Higher, because a loss costs a timeout and probes besides its airtime.
 constexpr double kReceptionExponent = 14;
+constexpr double kAirtimeExponent = 4;
 // A link that delivered an ack this recently is unlikely to be in a fade. Staying on it also wakes fewer neighbors.
 constexpr Duration kFreshLinkAge = 28ms;
 constexpr double kFreshLinkGain = 4.6;
@@ -22,12 +23,8 @@ constexpr double kDelayExponent = 20;
 // A node's load cost. Utilization spreads traffic before queues form, and the price once they have.
 constexpr double kUtilizationCost = 5;
 constexpr double kPriceExponent = 10;
-// Unpredicted delay shows airtime that the utilization misses, up to four fifths of the total. The distance to
-// saturation is then unknown, so a linear cost, reached in full at that delay, spreads the traffic evenly.
-constexpr double kHiddenAirtimeCost = 12;
-constexpr Duration kHiddenAirtimeDelay = 3ms;
-// An error in the measured rate explains a delay of this many frames' airtime, which is long on a slow radio.
-constexpr int kRateErrorFrames = 4;
+// A half-duplex radio delays packets long before it saturates, so a linear cost spreads the traffic evenly.
+constexpr double kHiddenAirtimeCost = 6;
 // A hop's wait for its next batch. It does not count, so that a long route has no higher price than a short one.
 constexpr Duration kFreeDelay = 8ms;
 // Fades and stale costs send packets to loaded next hops too, so a price discounts those less than the draw does.
@@ -47,28 +44,21 @@ constexpr double kRepeatedDetourWeight = 0.05;
 constexpr double kDetourDistanceScaleM = 1000;
 // A neighbor whose route is not this much shorter than the one through this node would send the packet back.
 constexpr std::uint32_t kMinDetourGainM = 20;
-// A node has at most this much airtime in flight, beyond a round trip and less its unpredicted delay. When its radio
-// slows, the acks that would tell the Pacer are late too, and only this limit keeps the radio's queue short meanwhile.
-constexpr Duration kMaxInFlightTime = 30ms;
-// With fewer frames, one link in a fade would stop a slow radio.
-constexpr int kMinInFlightLimit = 16;
-constexpr Duration kUnverifiedLinkAge = 100ms;
-// Outlasts most fades of heavy rain. Waiting longer lets a relay fill a radio that has slowed.
-constexpr Duration kMinCountedSilence = 60ms;
 constexpr std::size_t kMaxCandidateCount = 16;
 // A route's shortage is a soft maximum over its next hops, because a bottleneck on any path delays every block.
 constexpr double kShortageExponent = 2;
 
 // The logarithm of the factor by which the neighbor's present state lowers its weight.
-double compute_link_cost(MonotonicTime now, const Neighbor& neighbor, Duration frame_time) {
+double compute_link_cost(MonotonicTime now, const Neighbor& neighbor) {
   const Duration advertisement_age = now - neighbor.advertisement_time;
   // The neighbor's queue is assumed to drain at half speed until it is advertised again.
-  Duration delay = std::max(0us, neighbor.advertisement.queue_delay - advertisement_age / 2) +
-                   neighbor.sender.get_silence(now) + neighbor.sender.get_lag(now);
+  Duration delay =
+      std::max(0us, neighbor.advertisement.queue_delay - advertisement_age / 2) + neighbor.sender.get_silence(now);
   double cost = advertisement_age + neighbor.sender.get_base_round_trip() / 2 < kFreshLinkAge ? -kFreshLinkGain : 0;
   if (neighbor.is_advertisement_indirect) cost = advertisement_age < kFadedLinkAge ? kFreshLinkGain : 0;
   if (neighbor.id.role == Role::kRelay) {
-    delay += static_cast<int>(neighbor.sender.get_unacked_count()) * frame_time;
+    delay += static_cast<int>(neighbor.sender.get_unacked_count()) *
+             std::chrono::ceil<Duration>(neighbor.sender.get_estimate(now).frame_airtime);
     cost += kInFlightFrameCost * static_cast<double>(neighbor.sender.get_in_flight_count());
   }
   return delay == 0us ? cost : cost + kDelayExponent * std::log1p(to_seconds(delay) / to_seconds(kDelayScale));
@@ -85,9 +75,7 @@ double compute_price_cost(Duration price) {
 }
 
 Router::Router(const ProtocolOptions& options, std::uint64_t random_seed)
-    : is_greedy_(parse_switches(options).forwarding == Switches::Forwarding::kGreedy),
-      has_retries_(options.link_retry_limit != 0),
-      random_(random_seed) {}
+    : is_greedy_(parse_switches(options).forwarding == Switches::Forwarding::kGreedy), random_(random_seed) {}
 
 void Router::update_candidates(MonotonicTime now, RoutingTable::Routes& routes, const NeighborList& neighbors) {
   forward_sets_.resize(routes.size());
@@ -123,6 +111,7 @@ void Router::score_neighbors(MonotonicTime now, const Route& route, const Neighb
     const double progress_m = route.distance_m - remaining_m;
     const double reception_rate = neighbor->sender.get_estimator().get_reception_rate(now);
     const double weight =
+        std::pow(1.0 * kDefaultFrameAirtime / neighbor->sender.get_model().get_frame_airtime(), kAirtimeExponent) *
         std::pow(reception_rate, kReceptionExponent) *
         (is_detour ? std::exp(std::min(0.0, route.feasibility_distance_m - remaining_m) / kDetourDistanceScaleM)
                    : std::pow(progress_m, kProgressExponent));
@@ -145,25 +134,19 @@ const std::vector<Router::Candidate>& Router::get_candidates(GatewayId gateway) 
   return set->candidates;
 }
 
-Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, const Pacer& pacer) {
+Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet) {
   const PacketHeader& header = packet.header;
-  const Duration frame_time = pacer.compute_airtime(kMaxFrameBytes);
   const double detour_factor =
       header.detour_count == kMaxDetourCount ? 0 : std::pow(kRepeatedDetourWeight, header.detour_count);
   const std::vector<Candidate>& candidates = get_candidates(header.gateway);
   boost::container::static_vector<double, kMaxCandidateCount> cumulative_weights;
   double total_weight = 0;
-  int in_flight_count = 0;
-  int silent_link_count = 0;
   for (const Candidate& candidate : candidates) {
     const Neighbor& neighbor = *candidate.neighbor;
     const double routing_cost = neighbor.find_route(header.gateway)->routing_cost;
     double cost = candidate.is_detour ? kDetourCostWeight * routing_cost : 0;
-    if (!is_greedy_) cost += routing_cost + compute_link_cost(now, neighbor, frame_time);
+    if (!is_greedy_) cost += routing_cost + compute_link_cost(now, neighbor);
     double weight = candidate.weight * (candidate.is_detour ? detour_factor : 1) * std::exp(-cost);
-    in_flight_count += static_cast<int>(neighbor.sender.get_in_flight_count());
-    silent_link_count +=
-        neighbor.sender.get_silence(now) > kMinCountedSilence && neighbor.sender.get_unacked_count() > 0 ? 1 : 0;
     if (neighbor.id == packet.avoided_hop) weight *= kAvoidedWeight;
     if (neighbor.sender.is_silent()) weight *= kSilentWeight;
     // The only way on may lead back through the node that sent this packet on a detour.
@@ -176,22 +159,10 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet, c
 
   const double draw = is_greedy_ ? total_weight : (1 - random_.draw_unit()) * total_weight;
   const Candidate& drawn = candidates[std::ranges::lower_bound(cumulative_weights, draw) - cumulative_weights.begin()];
-  const LinkSender& sender = drawn.neighbor->sender;
-  // Without retries, whatever is sent into a fade is lost for good.
-  if (sender.is_window_full() || (sender.is_silent() && !has_retries_)) return {};
-  if (in_flight_count > kMinInFlightLimit &&
-      in_flight_count * frame_time >
-          kMaxInFlightTime - pacer.get_unpredicted_delay() + pacer.get_ambient_delay() + sender.get_base_round_trip()) {
-    return {};
-  }
-  // Several silent links suggest dead neighbors, or a radio that has slowed. Whole bursts to each of the others in
-  // turn could fill it for seconds. Short silences do not count, since in heavy rain most links have one.
-  const bool is_trial = silent_link_count >= 2 && now - drawn.neighbor->advertisement_time > kUnverifiedLinkAge;
-  if (is_trial && sender.get_unacked_count() > 0) return {};
-  return {drawn.neighbor, drawn.is_detour, candidates.size() == 1, is_trial};
+  return {drawn.neighbor, drawn.is_detour, candidates.size() == 1};
 }
 
-void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& pacer,
+void Router::update_costs(Route& route, const LoadMeter& own_load, const ChannelMeter& meter,
                           ShortageLevels own_shortage) const {
   double total_score = std::numeric_limits<double>::min();
   double total_weight = total_score;
@@ -231,9 +202,7 @@ void Router::update_costs(Route& route, const LoadMeter& own_load, const Pacer& 
   route.surcharge_m = static_cast<float>(weighted_surcharge_m / total_price_weight);
   route.price = std::max(0us, own_load.get_price() - kFreeDelay) + from_seconds(weighted_price_s / total_price_weight);
   route.cpu_delay = own_load.get_cpu_delay() + from_seconds(weighted_cpu_delay_s / total_price_weight);
-  const Duration hidden_delay =
-      pacer.get_unpredicted_delay() - pacer.compute_airtime(kRateErrorFrames * kMaxFrameBytes);
-  const double hidden_share = std::clamp(to_seconds(hidden_delay) / to_seconds(kHiddenAirtimeDelay), 0.0, 1.0);
+  const double hidden_share = meter.get_reception_weight();
   const double own_cost =
       kUtilizationCost * std::pow(own_load.get_utilization(), 3) + compute_price_cost(own_load.get_price());
   // The soft minimum of the next hops' costs.

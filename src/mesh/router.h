@@ -22,8 +22,6 @@ class Router {
     bool is_detour = false;
     // No other neighbor could have been drawn.
     bool is_sole_link = false;
-    // The link may be dead, so it gets one packet.
-    bool is_trial = false;
   };
 
   Router(const ProtocolOptions& options, std::uint64_t random_seed);
@@ -31,9 +29,9 @@ class Router {
   // Rescores the neighbors, and sets each route's is_last_hop. Call after any change to `routes` or to the neighbor
   // list, and as estimates change.
   void update_candidates(MonotonicTime now, RoutingTable::Routes& routes, const NeighborList& neighbors);
-  NextHop draw_next_hop(MonotonicTime now, const Packet& packet, const Pacer& pacer);
+  NextHop draw_next_hop(MonotonicTime now, const Packet& packet);
   // Sets the route's price and costs to this node's own plus those of its next hops.
-  void update_costs(Route& route, const LoadMeter& own_load, const Pacer& pacer,
+  void update_costs(Route& route, const LoadMeter& own_load, const ChannelMeter& meter,
                     ShortageLevels own_shortage = {}) const;
 
  private:
@@ -55,7 +53,6 @@ class Router {
                        std::vector<Candidate>& candidates) const;
 
   bool is_greedy_;
-  bool has_retries_;
   Random random_;
   std::vector<ForwardSet> forward_sets_;
 };

@@ -50,14 +50,29 @@ bool has_whole_time(const FrameBody& body) {
 }
 
 void write_ack_request(ByteWriter& writer, AckRequest request) {
-  writer.write(request.sequence % kLinkSequenceCount | std::bit_width(request.span - 1U) << 12, 2);
+  writer.write(request.sequence % kLinkSequenceCount | unsigned{request.has_successor} << 10 |
+                   unsigned{request.needs_ack_copy} << 11 | std::bit_width(request.span - 1U) << 12,
+               2);
 }
 
 AckRequest read_ack_request(ByteReader& reader) {
   const auto bits = reader.read<std::uint16_t>();
   const unsigned span = 1U << (bits >> 12);
   return {static_cast<std::uint16_t>(bits % kLinkSequenceCount),
-          static_cast<std::uint16_t>(reader.require(span <= kAckWindowSize) ? span : 1)};
+          static_cast<std::uint16_t>(reader.require(span <= kAckWindowSize) ? span : 1), (bits >> 10 & 1) != 0,
+          (bits >> 11 & 1) != 0};
+}
+
+// A mantissa of 12 bits and a binary exponent of 4, in units of 16 ns.
+void write_airtime(ByteWriter& writer, Airtime airtime) {
+  const auto units = static_cast<std::uint32_t>(std::clamp<std::int64_t>(airtime / 16ns, 0, 0xFFF << 15));
+  const unsigned exponent = std::bit_width(units >> 12);
+  writer.write(exponent << 12 | units >> exponent, 2);
+}
+
+Airtime read_airtime(ByteReader& reader) {
+  const auto bits = reader.read<std::uint16_t>();
+  return ((bits & 0xFFF) << (bits >> 12)) * 16ns;
 }
 
 void write_position(ByteWriter& writer, Position position) {
@@ -146,7 +161,7 @@ void write_fields(ByteWriter& writer, const DataFrame& frame) {
 void write_fields(ByteWriter& writer, const ProbeFrame& frame) {
   write_ack_request(writer, frame.request);
   write_position(writer, frame.position);
-  writer.write(unsigned{frame.via.has_value()}, 1);
+  writer.write(frame.train_index << 1 | int{frame.via.has_value()}, 1);
   if (frame.via) write_radio_node_id(writer, *frame.via);
 }
 
@@ -158,10 +173,9 @@ void write_fields(ByteWriter& writer, const AckFrame& frame) {
     writer.write(bits, 1);
   }
   writer.write(frame.echo_time, 2);
-  writer.write(quantize_duration(frame.min_ack_delay, LinkTicks{1}, 14) << 2 |
-                   unsigned{frame.is_direct_probe_lost} << 1 | unsigned{frame.is_indirect},
-               2);
+  writer.write(quantize_duration(frame.min_ack_delay, LinkTicks{1}, 15) << 1 | unsigned{frame.is_indirect}, 2);
   writer.write(quantize_duration(frame.max_ack_delay, 1ms, 8), 1);
+  write_airtime(writer, frame.frame_airtime);
   write_advertisement(writer, frame.advertisement);
 }
 
@@ -209,7 +223,9 @@ DataFrame read_data_frame(ByteReader& reader) {
 
 ProbeFrame read_probe_frame(ByteReader& reader) {
   ProbeFrame frame{read_ack_request(reader), read_position(reader)};
-  if ((reader.read<std::uint8_t>() & 1) != 0) frame.via = read_radio_node_id(reader);
+  const auto flags = reader.read<std::uint8_t>();
+  frame.train_index = flags >> 1 & 7;
+  if ((flags & 1) != 0) frame.via = read_radio_node_id(reader);
   return frame;
 }
 
@@ -222,10 +238,10 @@ AckFrame read_ack_frame(ByteReader& reader, LinkTime own_time, bool answers_prob
   // An echo is in the past, so the whole range of its 16 bits lies there.
   frame.echo_time = read_truncated_time(reader, own_time - kMaxLinkTimeError.count());
   const auto delay_and_flag = reader.read<std::uint16_t>();
-  frame.min_ack_delay = LinkTicks{delay_and_flag >> 2};
-  frame.is_direct_probe_lost = (delay_and_flag & 2) != 0;
+  frame.min_ack_delay = LinkTicks{delay_and_flag >> 1};
   frame.is_indirect = (delay_and_flag & 1) != 0;
   frame.max_ack_delay = reader.read<std::uint8_t>() * 1ms;
+  frame.frame_airtime = read_airtime(reader);
   frame.advertisement = read_advertisement(reader);
   return frame;
 }
@@ -293,8 +309,8 @@ ByteView FrameCodec::encode(NodeId receiver, LinkTime time, const FrameBody& bod
   write_radio_node_id(writer, self_);
   writer.write(time, is_time_whole ? 8 : 2);
   std::visit([&](const auto& frame) { write_fields(writer, frame); }, body);
-  if (const auto* const probe = std::get_if<ProbeFrame>(&body); probe && probe->is_padded)
-    buffer_.resize(kMaxFrameBytes - kTagBytes);
+  if (const auto* const probe = std::get_if<ProbeFrame>(&body); probe && probe->padded_bytes > 0)
+    buffer_.resize(probe->padded_bytes - kTagBytes);
   const std::uint64_t tag = compute_tag(keys_, buffer_, receiver, time, body);
   if (const auto* const data = std::get_if<DataFrame>(&body)) writer.write_bytes(data->payload);
   writer.write(tag);

@@ -27,9 +27,17 @@ inline constexpr std::size_t kMaxAdvertisedRoutes = 4;
 inline constexpr std::size_t kMaxReachableRoutes = kMaxAdvertisedRoutes - 1;
 inline constexpr std::size_t kAckWindowSize = 512;
 // Link sequence numbers wrap at this value.
-inline constexpr unsigned kLinkSequenceCount = 4096;
+inline constexpr unsigned kLinkSequenceCount = 1024;
 inline constexpr std::uint8_t kMaxDetourCount = 7;
 inline constexpr std::uint32_t kInfiniteDistance = 0xFFFFFF;
+
+// A time for which a radio is busy.
+using Airtime = std::chrono::nanoseconds;
+inline constexpr std::size_t kMaxFrameAirtimeBytes = kMaxFrameBytes + kFrameOverheadBytes;
+// That of a common outdoor radio. It holds until a link has been measured.
+inline constexpr Airtime kDefaultFrameAirtime = compute_transmission_time(kMaxFrameAirtimeBytes, {50'000'000});
+// A receiver waits at least this long for the next frame of an aggregate, before it acks the earlier ones.
+inline constexpr Duration kMinSuccessorTimeout = 1ms;
 
 // A node's clock as its neighbors see it. Its origin is random in each boot, so a reading also identifies the boot.
 // Most frames carry only the low 16 bits, but the tag covers all 64, so a frame is valid for about 2 s and in one boot.
@@ -131,6 +139,10 @@ struct Advertisement {
 struct AckRequest {
   std::uint16_t sequence = 0;
   std::uint16_t span = 1;
+  // The sender has queued another frame directly behind this one, so the ack should wait for it.
+  bool has_successor = false;
+  // The ack should also return through a common neighbor.
+  bool needs_ack_copy = false;
 };
 
 struct DataFrame {
@@ -146,25 +158,28 @@ struct DataFrame {
 struct ProbeFrame {
   AckRequest request;
   Position position;
-  // The common neighbor that passes on an indirect probe, and is to pass on its answer.
+  // The common neighbor through which copies of acks are to return from now on.
   std::optional<NodeId> via;
-  // Zero bytes fill the frame to kMaxFrameBytes. A receiver skips them, and never sets this.
-  bool is_padded = false;
+  // Its position, from 1, in a train of probes that measures the link's rate. 0 for any other probe.
+  std::uint8_t train_index = 0;
+  // Zero bytes fill the frame to this size. A receiver skips them, and never sets this.
+  std::size_t padded_bytes = 0;
 };
 
 struct AckFrame {
   AckRequest range;
   // Bit i is set if range.sequence - i was received.
   std::bitset<kAckWindowSize> received;
-  // The time of the newest frame that this ack answers, and how long ago that frame and the oldest one arrived.
+  // The time of the newest frame that this ack answers, and how long ago it and the oldest complete aggregate arrived.
   LinkTime echo_time = 0;
   Duration min_ack_delay{};
   Duration max_ack_delay{};
   // The ack also answers a probe. It then has the sender's whole time, so a node can verify it after a restart.
   bool answers_probe = false;
-  // The ack answers an indirect probe. The direct one that was sent with that probe has or has not arrived.
+  // The ack is a copy that returns through a common neighbor.
   bool is_indirect = false;
-  bool is_direct_probe_lost = false;
+  // Of a frame of kMaxFrameBytes on the link that this ack answers. 0 without a recent measurement.
+  Airtime frame_airtime{};
   Advertisement advertisement;
 };
 
@@ -176,7 +191,7 @@ struct BeaconFrame {
   Advertisement advertisement;
 };
 
-// Asks the receiver to pass `frame`, an encoded indirect probe or ack, on to its neighbor `destination`.
+// Asks the receiver to pass `frame`, an encoded copy of an ack, on to its neighbor `destination`.
 struct ForwardedFrame {
   NodeId destination;
   ByteView frame;

@@ -32,8 +32,12 @@ class FakeRadio final : public Radio {
     return transmission;
   }
 
+  // Sees each frame that the node sends.
+  std::function<void(ByteView frame)> frame_observer;
+
  private:
   void enqueue_frame(MonotonicTime now, std::optional<NodeId> receiver, ByteView frame) {
+    if (frame_observer) frame_observer(frame);
     if (queue_.size() >= capacity_) return;
     idle_time_ = std::max(idle_time_, now) +
                  std::chrono::ceil<Duration>(compute_transmission_time(frame.size() + kFrameOverheadBytes, rate_));

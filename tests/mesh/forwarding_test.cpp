@@ -136,7 +136,7 @@ TEST_F(ForwardingTest, AReverseFadeCausesNoDuplicatesBecauseAcksTakeAnotherPath)
   stream_video(500ms);
   cut_links = {{kRelay1, kRelay0}, {kGateway, kRelay2}};
   stream_video(2s);
-  EXPECT_GT(get_metric(kRelay0, "indirect_probes_sent_total") + get_metric(kRelay2, "indirect_probes_sent_total"), 10);
+  EXPECT_GT(get_metric(kRelay1, "ack_copies_sent_total") + get_metric(kGateway, "ack_copies_sent_total"), 10);
   EXPECT_LT(get_metric(kRelay0, "frames_retried_total"), 10);
   EXPECT_EQ(get_metric(kRelay0, "link_failures_total"), 0);
 }
@@ -177,18 +177,22 @@ TEST_F(ForwardingTest, LateWatchedVideoCrossesASoleLinkAsSoonAsItsFadeEnds) {
   }
 }
 
-TEST_F(ForwardingTest, IndirectProbesEndOnceEveryPacketHasBeenResent) {
+TEST_F(ForwardingTest, ProbesAskForNoCopyOfTheirAckOnceEveryPacketHasBeenResent) {
   boot_columns({1, 2});
   cut_links.emplace(kRelay0, kRelay2);
   stream_video(100ms);
   cut_links.clear();
   run_for(200ms);
   stations.erase(kRelay1);
-  const double probe_count = get_metric(kRelay0, "indirect_probes_sent_total");
+  int request_count = 0;
+  stations.at(kRelay0).radio->frame_observer = [&](ByteView frame) {
+    // A probe, and bit 11 of its ack request.
+    request_count += (frame[0] & 7) == 1 && (frame[13] & 8) != 0 ? 1 : 0;
+  };
   for (int count = 0; count < 100; ++count) send_packet({});
   run_for(200ms);
-  ASSERT_GT(get_metric(kRelay0, "indirect_probes_sent_total"), probe_count);
-  EXPECT_LE(get_metric(kRelay0, "indirect_probes_sent_total"), probe_count + 3);
+  EXPECT_GT(request_count, 0);
+  EXPECT_LE(request_count, 3);
 }
 
 TEST_F(ForwardingTest, ABatchGroupsItsFramesByReceiver) {
@@ -290,7 +294,7 @@ TEST_F(ForwardingTest, AReplayedProbeOrForwardedFrameCausesNoTransmission) {
   };
   cut_links = {{kRelay1, kRelay0}, {kGateway, kRelay2}};
   stream_video(300ms);
-  ASSERT_GT(get_metric(kRelay0, "indirect_probes_sent_total") + get_metric(kRelay2, "indirect_probes_sent_total"), 0);
+  ASSERT_GT(get_metric(kRelay1, "ack_copies_sent_total") + get_metric(kGateway, "ack_copies_sent_total"), 0);
   cut_links.clear();
   run_for(300ms);
 

@@ -13,8 +13,8 @@ constexpr MonotonicTime kNow{100s};
 
 TEST(LinkReceiverTest, RecordsLossAcrossTheWraparoundAndReportsItsDelays) {
   LinkReceiver receiver;
-  receiver.record_frame(kNow, 10, {kLinkSequenceCount - 2, 1}, true);
-  receiver.record_frame(kNow + 3ms, 11, {1, 4}, true);
+  receiver.record_data_frame({kNow, 10, {kLinkSequenceCount - 2, 1}});
+  receiver.record_data_frame({kNow + 3ms, 11, {1, 4}});
   const AckFrame ack = receiver.take_ack(kNow + 4ms, {});
   EXPECT_EQ(ack.received, 0b1001);
   EXPECT_EQ(ack.echo_time, 11U);
@@ -25,42 +25,27 @@ TEST(LinkReceiverTest, RecordsLossAcrossTheWraparoundAndReportsItsDelays) {
 
 TEST(LinkReceiverTest, AProbeNeitherSetsNorClearsABit) {
   LinkReceiver receiver;
-  receiver.record_frame(kNow, 10, {5, 1}, true);
-  receiver.record_frame(kNow, 11, {5, 1}, false);
-  receiver.record_frame(kNow, 12, {6, 2}, false);
+  receiver.record_data_frame({kNow, 10, {5, 1}});
+  receiver.record_probe({kNow, 11, {5, 1}}, 0);
+  receiver.record_probe({kNow, 12, {6, 2}}, 0);
   EXPECT_EQ(receiver.take_ack(kNow, {}).received, 0b10);
 }
 
 TEST(LinkReceiverTest, RejectsAFrameThatALaterOneHasOvertaken) {
   LinkReceiver receiver;
-  receiver.record_frame(kNow, 10, {5, 1}, true);
-  EXPECT_FALSE(receiver.record_frame(kNow, 9, {4, 1}, true));
-  EXPECT_FALSE(receiver.record_frame(kNow, 10, {4, 1}, true));
+  receiver.record_data_frame({kNow, 10, {5, 1}});
+  EXPECT_FALSE(receiver.record_data_frame({kNow, 9, {4, 1}}));
+  EXPECT_FALSE(receiver.record_data_frame({kNow, 10, {4, 1}}));
   EXPECT_EQ(receiver.take_ack(kNow, {}).range.sequence, 5);
 }
 
-// Returns the pacer's rate after two probes, of which the second arrives 200 ms late, over its rate before.
-double measure_rate_ratio_after_late_probe(Duration ack_delay) {
-  LinkSender::Transmitter transmitter{Pacer(DataRate{4'000'000})};
-  const double initial_rate = transmitter.pacer.get_bytes_per_second();
-  LinkSender sender;
-  MonotonicTime send_time = kNow;
-  for (const Duration one_way_delay : {2ms, 202ms}) {
-    sender.record_probe(transmitter.pacer.record_frame(send_time, 40));
-    const MonotonicTime ack_time = send_time + one_way_delay + ack_delay + 2ms;
-    sender.handle_ack({ack_time, send_time, one_way_delay}, {.min_ack_delay = ack_delay, .answers_probe = true},
-                      transmitter);
-    send_time = ack_time;
-  }
-  return transmitter.pacer.get_bytes_per_second() / initial_rate;
-}
-
-TEST(LinkSenderTest, AProbeThatWaitedInTheRadioLowersTheRate) {
-  EXPECT_LT(measure_rate_ratio_after_late_probe(1ms), 0.7);
-}
-
-TEST(LinkSenderTest, AProbeThatWaitedInAPausedNeighborLeavesTheRate) {
-  EXPECT_EQ(measure_rate_ratio_after_late_probe(1s), 1);
+TEST(LinkReceiverTest, AcksAnAggregateAtItsEndOrSoonAfterItBreaksOff) {
+  LinkReceiver receiver;
+  receiver.record_data_frame({kNow, 10, {.sequence = 5, .has_successor = true}});
+  EXPECT_GT(receiver.get_ack_time(), kNow);
+  EXPECT_LE(receiver.get_ack_time(), kNow + 2ms);
+  receiver.record_data_frame({kNow + 100us, 10, {.sequence = 6}});
+  EXPECT_EQ(receiver.get_ack_time(), kNow + 100us);
 }
 
 TEST(BaseDelayFilterTest, ShowsAQueueButNotDriftOrALastingChange) {

@@ -2,19 +2,20 @@
 
 #include <gtest/gtest.h>
 
+#include "mesh/test_neighbors.h"
+
 namespace ridgeline {
 namespace {
 
 constexpr MonotonicTime kNow{1h};
 
 // A relay with two equally good next hops, neither of which it has heard recently.
-class RouterTest : public testing::Test {
+class RouterTest : public testing::Test, protected TestNeighbors {
  protected:
   RouterTest() {
     for (const std::uint32_t index : {1, 2}) {
-      Neighbor& neighbor = *neighbors.emplace_back(new Neighbor{{Role::kRelay, index}, 1000});
+      Neighbor& neighbor = add_neighbor({Role::kRelay, index}, 1000);
       neighbor.advertisement.routes.push_back({.sequence = 2, .distance_m = 5000});
-      neighbor.sender.handle_ack({kNow, kNow}, {}, transmitter);
     }
     routing_table.update(neighbors);
     router.update_candidates(kNow, routing_table.get_routes(), neighbors);
@@ -24,18 +25,16 @@ class RouterTest : public testing::Test {
   double measure_first_share() {
     int count = 0;
     for (int draw = 0; draw < 1000; ++draw) {
-      count += router.draw_next_hop(kNow, *packet, transmitter.pacer).neighbor == neighbors[0].get() ? 1 : 0;
+      count += router.draw_next_hop(kNow, *packet).neighbor == neighbors[0].get() ? 1 : 0;
     }
     return count / 1000.0;
   }
 
   void send_to_first(int frame_count) {
     for (int index = 0; index < frame_count; ++index)
-      neighbors[0]->sender.record_transmission({kNow, kNow}, packet, false);
+      neighbors[0]->sender.record_transmission({{kNow, kNow}}, packet, false, false);
   }
 
-  LinkSender::Transmitter transmitter{Pacer(DataRate{130'000'000})};
-  NeighborList neighbors;
   RoutingTable routing_table{{Role::kRelay, 0}};
   Router router{{}, 1};
   PacketPointer packet = make_packet({}, Bytes(10), kNow, 0, {Role::kCamera, 0});
@@ -52,31 +51,6 @@ TEST_F(RouterTest, PrefersALinkThatWasJustHeardUnlessThroughACommonNeighbor) {
 TEST_F(RouterTest, SpreadsABurstOverItsLinks) {
   send_to_first(20);
   EXPECT_LT(measure_first_share(), 0.1);
-}
-
-TEST_F(RouterTest, UnpredictedDelayLowersTheInFlightLimit) {
-  send_to_first(180);
-  EXPECT_NE(router.draw_next_hop(kNow, *packet, transmitter.pacer).neighbor, nullptr);
-  for (int index = 0; index < 50; ++index) transmitter.pacer.add_delay_sample(kNow, {kNow, kNow}, 14ms);
-  EXPECT_EQ(router.draw_next_hop(kNow, *packet, transmitter.pacer).neighbor, nullptr);
-}
-
-TEST_F(RouterTest, ALowUtilizationHasARoutingCostOnlyWithUnpredictedDelay) {
-  LoadMeter load;
-  for (Duration elapsed{}; elapsed < 2s; elapsed += 10ms) load.add_sample(kNow + elapsed, 0us, 0us, elapsed / 5);
-  Route& route = routing_table.get_routes().at(0);
-  router.update_costs(route, load, transmitter.pacer);
-  EXPECT_LT(route.routing_cost, 0.1);
-  Pacer slow_pacer(DataRate{2'000'000});
-  for (int index = 0; index < 50; ++index) {
-    for (Pacer* const pacer : {&transmitter.pacer, &slow_pacer}) pacer->add_delay_sample(kNow, {kNow, kNow}, 5ms);
-  }
-  router.update_costs(route, load, slow_pacer);
-  EXPECT_LT(route.routing_cost, 0.1);
-  router.update_costs(route, load, transmitter.pacer);
-  EXPECT_GT(route.routing_cost, 2);
-  // Otherwise a camera that has shed would not resume.
-  EXPECT_LT(route.load_cost, 0.1);
 }
 
 }  // namespace

@@ -2,20 +2,18 @@
 
 #include <gtest/gtest.h>
 
+#include "mesh/test_neighbors.h"
+
 namespace ridgeline {
 namespace {
 
 constexpr MonotonicTime kNow{100s};
 constexpr std::uint32_t kLinkLengthM = 100;
 
-class RoutingTableTest : public testing::Test {
+class RoutingTableTest : public testing::Test, protected TestNeighbors {
  protected:
   RoutingTableTest() {
-    for (std::uint32_t index = 0; index < 4; ++index) {
-      Neighbor& neighbor = *neighbors.emplace_back(new Neighbor{{Role::kRelay, index}, kLinkLengthM});
-      LinkSender::Transmitter transmitter{Pacer(std::nullopt)};
-      neighbor.sender.handle_ack({kNow, kNow}, {}, transmitter);
-    }
+    for (std::uint32_t index = 0; index < 4; ++index) add_neighbor({Role::kRelay, index}, kLinkLengthM);
   }
 
   void advertise_route(std::size_t neighbor_index, const RouteAdvertisement& route) {
@@ -25,15 +23,14 @@ class RoutingTableTest : public testing::Test {
 
   [[nodiscard]] Route get_route() const { return table->get_routes().at(0); }
 
-  NeighborList neighbors;
   std::optional<RoutingTable> table{NodeId{Role::kRelay, 9}};
 };
 
 TEST_F(RoutingTableTest, SelectsTheShortestOfferOverAConfirmedLink) {
-  neighbors[2]->sender = {};
+  add_neighbor({Role::kRelay, 4}, kLinkLengthM, /*is_up=*/false);
   advertise_route(0, {0, 2, 900});
   advertise_route(1, {0, 2, 500});
-  advertise_route(2, {0, 2, 0});
+  advertise_route(4, {0, 2, 0});
   EXPECT_EQ(get_route().distance_m, 500 + kLinkLengthM);
 }
 
@@ -51,7 +48,8 @@ TEST_F(RoutingTableTest, InfeasibleOfferNeedsANewSequenceNumber) {
 }
 
 TEST_F(RoutingTableTest, NewerSequenceNumberOverAFailedLinkSuppressesNoRequest) {
-  neighbors[2]->sender = {};
+  neighbors[2] = std::make_unique<Neighbor>(neighbors[2]->id, channel, node_state);
+  neighbors[2]->link_length_m = kLinkLengthM;
   advertise_route(2, {0, 4, 500});
   advertise_route(0, {0, 2, 500});
   advertise_route(1, {0, 2, 500 + kLinkLengthM});

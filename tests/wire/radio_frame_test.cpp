@@ -80,6 +80,7 @@ TEST_F(RadioFrameTest, AckRoundTripsAtEverySpan) {
                .min_ack_delay = 640us,
                .max_ack_delay = 7ms,
                .is_indirect = true,
+               .frame_airtime = 1757us,
                .advertisement = advertisement};
   for (std::uint16_t span = 1; span <= kAckWindowSize; ++span) {
     ack.range = {500, span};
@@ -90,6 +91,7 @@ TEST_F(RadioFrameTest, AckRoundTripsAtEverySpan) {
     EXPECT_EQ(decoded.min_ack_delay, 640us);
     EXPECT_EQ(decoded.max_ack_delay, 7ms);
     EXPECT_TRUE(decoded.is_indirect);
+    EXPECT_LT(std::chrono::abs(decoded.frame_airtime - 1757us), 1us);
     EXPECT_EQ(decoded.received, ack.received);
     EXPECT_EQ(decoded.advertisement.routes.size(), 2U);
   }

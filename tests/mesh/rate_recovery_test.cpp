@@ -8,7 +8,7 @@ namespace {
 
 constexpr NodeId kRelay = TestMesh::get_relay_id(0);
 
-class PacerRecoveryTest : public testing::TestWithParam<int>, protected TestMesh {
+class RateRecoveryTest : public testing::TestWithParam<int>, protected TestMesh {
  protected:
   // Sends `burst_size` packets every 40 ms, and ten times as many once a second. Returns the share that arrived
   // within `max_latency`, of those that were sent at least that long before the end.
@@ -60,9 +60,9 @@ class PacerRecoveryTest : public testing::TestWithParam<int>, protected TestMesh
   int packet_count = 1 + GetParam() % 4 * 11 / 3;
 };
 
-TEST_P(PacerRecoveryTest, VideoFlowsThroughJitter) { EXPECT_GT(measure_share_under_jitter(), 0.99); }
+TEST_P(RateRecoveryTest, VideoFlowsThroughJitter) { EXPECT_GT(measure_share_under_jitter(), 0.99); }
 
-TEST_P(PacerRecoveryTest, VideoFlowsBesideForeignTraffic) {
+TEST_P(RateRecoveryTest, VideoFlowsBesideForeignTraffic) {
   boot_columns({1});
   stations.at(kRelay).radio->set_rate(DataRate{20'000'000});
   stream_video(1s, packet_count);
@@ -71,7 +71,7 @@ TEST_P(PacerRecoveryTest, VideoFlowsBesideForeignTraffic) {
   EXPECT_GT(stream_video(10s, packet_count, 1s), 0.95);
 }
 
-TEST_P(PacerRecoveryTest, TheFullRateReturnsWithinFiveSecondsOfAnyDisturbance) {
+TEST_P(RateRecoveryTest, TheFullRateReturnsWithinFiveSecondsOfAnyDisturbance) {
   constexpr DataRate kTrueRate{10'000'000};
   boot_columns({1});
   FakeRadio& radio = *stations.at(kRelay).radio;
@@ -93,7 +93,7 @@ TEST_P(PacerRecoveryTest, TheFullRateReturnsWithinFiveSecondsOfAnyDisturbance) {
   }
 }
 
-TEST_P(PacerRecoveryTest, ASlowRadioDoesNotThrottleTheNodesOtherRadio) {
+TEST_P(RateRecoveryTest, ASlowRadioDoesNotThrottleTheNodesOtherRadio) {
   boot_columns({1, 2});
   stream_video(1s, 24);
   link_radios[{kRelay, get_relay_id(1)}].set_rate(DataRate{250'000 << GetParam() % 5});
@@ -101,9 +101,9 @@ TEST_P(PacerRecoveryTest, ASlowRadioDoesNotThrottleTheNodesOtherRadio) {
   EXPECT_GT(stream_video(5s, 24, 1s), 0.99);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PacerRecoveryTest, testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, RateRecoveryTest, testing::Range(0, 12));
 
-class HeavyJitterTest : public PacerRecoveryTest {};
+class HeavyJitterTest : public RateRecoveryTest {};
 
 TEST_P(HeavyJitterTest, BurstsOfSeveralMegabitsPerSecondFlow) { EXPECT_GT(measure_share_under_jitter(), 0.99); }
 

@@ -1,0 +1,80 @@
+// A node measures the rate of each link, and what keeps its radio busy.
+#include <gtest/gtest.h>
+
+#include "mesh/test_mesh.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr MonotonicTime kNow{100s};
+
+// Adds `frame_count` full frames that arrive `spacing` apart from `start_time` on.
+void add_aggregate(AirtimeEstimator& estimator, MonotonicTime start_time, int frame_count, Duration spacing) {
+  for (int index = 0; index < frame_count; ++index)
+    estimator.add_data_frame({start_time + index * spacing, kMaxFrameBytes, index > 0});
+}
+
+TEST(AirtimeEstimatorTest, IgnoresTheGapsBetweenAggregatesAndOneThatWasHeldUp) {
+  AirtimeEstimator estimator;
+  for (MonotonicTime time = kNow; time < kNow + 1s; time += 50ms) {
+    add_aggregate(estimator, time, 5, 100us);
+    add_aggregate(estimator, time + 400us, 30, 0us);
+  }
+  EXPECT_EQ(estimator.get_frame_airtime(), 100us);
+}
+
+TEST(AirtimeEstimatorTest, IgnoresOneStallAndFollowsANewRate) {
+  AirtimeEstimator estimator;
+  add_aggregate(estimator, kNow, 64, 100us);
+  add_aggregate(estimator, kNow + 10ms, 2, 20ms);
+  EXPECT_EQ(estimator.get_frame_airtime(), 100us);
+  add_aggregate(estimator, kNow + 100ms, 13, 1750us);
+  EXPECT_EQ(estimator.get_frame_airtime(), 1750us);
+}
+
+TEST(AirtimeEstimatorTest, LeavesTheRateUnlimitedIfEachAggregateHasOneTimestamp) {
+  AirtimeEstimator estimator;
+  for (MonotonicTime time = kNow; time < kNow + 1s; time += 50ms) add_aggregate(estimator, time, 20, 0us);
+  EXPECT_EQ(estimator.get_frame_airtime(), 10us);
+}
+
+// A relay receives and then sends 2 ms of frames every 10 ms. Returns its utilization.
+double measure_utilization(bool is_half_duplex) {
+  ChannelMeter meter;
+  for (MonotonicTime now = kNow; now < kNow + 3s; now += 10ms) {
+    meter.record_reception(now, 2ms, /*starts_aggregate=*/true);
+    meter.add_delay_sample(meter.record_transmission(now, {}, 2ms), is_half_duplex ? 2200us : 0us, {});
+    meter.update_utilization(now);
+  }
+  return meter.get_utilization();
+}
+
+TEST(ChannelMeterTest, CountsReceptionOnlyIfItDelaysTransmissions) {
+  EXPECT_NEAR(measure_utilization(/*is_half_duplex=*/false), 0.2, 0.01);
+  EXPECT_NEAR(measure_utilization(/*is_half_duplex=*/true), 0.4, 0.02);
+}
+
+TEST(LinkModelTest, MeasuresALinkWithoutDataAndFollowsItsRate) {
+  constexpr NodeId kRelay = TestMesh::get_relay_id(0);
+  constexpr NodeId kIdleRelay = TestMesh::get_relay_id(1);
+  TestMesh mesh;
+  FakeRadio& radio = mesh.link_radios[{kRelay, kIdleRelay}];
+  radio.set_rate(DataRate{500'000});
+  mesh.boot_columns({2});
+  const auto measure_mbit_s = [&] {
+    const Neighbor& neighbor = *mesh.get_mesh_node(kRelay).get_links().find_neighbor(kIdleRelay);
+    return kMaxFrameAirtimeBytes * 8e3 /
+           static_cast<double>(neighbor.sender.get_estimate(mesh.now).frame_airtime.count());
+  };
+  EXPECT_NEAR(measure_mbit_s(), 0.5, 0.1);
+
+  radio.set_rate(DataRate{200'000});
+  mesh.cut_links = {{TestMesh::kCamera, kIdleRelay}};
+  mesh.run_for(12s, [&] {
+    if (mesh.now.time_since_epoch() % 100ms == 0us) mesh.send_packet({});
+  });
+  EXPECT_NEAR(measure_mbit_s(), 0.2, 0.02);
+}
+
+}  // namespace
+}  // namespace ridgeline
