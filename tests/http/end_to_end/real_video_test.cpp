@@ -120,5 +120,20 @@ TEST_F(EndToEndTest, ViewerLearnsWhetherTheIpCameraIsDamagedOrSilent) {
   stop_up();
 }
 
+TEST_F(EndToEndTest, CommandsSayThatTheAgeIsUnverifiedIfTheIpCameraStatesNoClock) {
+  encode_video("source.mp4", kH264, 900);
+  const RtspServerProcess server(get_path("source.mp4"), {.fault = "hide_clock"});
+  ASSERT_NO_FATAL_FAILURE(start_up(server.get_url()));
+  const std::string endpoints = get_path("out/endpoints.json");
+  const auto watch = start_ridgeline({"watch", "0", "--endpoints", endpoints}, "watch.log");
+  const auto is_marked = [&](const char* log_name) {
+    return read_text_file(get_path(log_name)).find("age unverified") != std::string::npos;
+  };
+  ASSERT_TRUE(wait_until([&] { return is_marked("watch.log"); })) << run_command("tail watch.log out/nodes.log");
+  const auto status = start_ridgeline({"status", "--endpoints", endpoints}, "status.log");
+  EXPECT_TRUE(wait_until([&] { return is_marked("status.log"); })) << run_command("cat status.log");
+  stop_up();
+}
+
 }  // namespace
 }  // namespace ridgeline

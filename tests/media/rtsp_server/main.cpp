@@ -73,6 +73,8 @@ class FaultInjector {
 
   [[nodiscard]] std::uint32_t get_timestamp_shift() const {
     constexpr std::uint32_t kHourTicks = 3600 * 90'000;
+    // RTP-Info is then unrelated to the packets.
+    if (fault_ == "hide_clock") return kHourTicks;
     if (fault_ != "step_timestamps") return 0;
     if (frame_index_ == 25) return -3000U;  // Repeats the previous frame's timestamp.
     return frame_index_ >= 5 && frame_index_ < 15 ? -kHourTicks : 0;
@@ -158,6 +160,7 @@ int main(int argc, char** argv) {
   GstRTSPMediaFactory* factory = gst_rtsp_media_factory_new();
   gst_rtsp_media_factory_set_launch(factory, argv[1]);
   gst_rtsp_media_factory_set_protocols(factory, options.uses_udp ? GST_RTSP_LOWER_TRANS_UDP : GST_RTSP_LOWER_TRANS_TCP);
+  gst_rtsp_media_factory_set_enable_rtcp(factory, std::string_view(argv[2]) != "hide_clock");
   g_signal_connect(factory, "media-configure", G_CALLBACK(configure_media), argv[2]);
   if (options.user != nullptr) require_login(server, factory, options);
   gst_rtsp_mount_points_add_factory(gst_rtsp_server_get_mount_points(server), "/video", factory);
