@@ -162,6 +162,7 @@ std::optional<SharedBytes> BlockStore::read_media(const StoredBlock& block) {
 
 void BlockStore::report_read_error(FileNumber file, std::uint64_t offset, CameraRange range) {
   unreadable_file_ = file;
+  cameras_with_read_errors_.insert(range.camera);
   if (!read_errors_[{file, offset}].insert(range.blocks.end).second) return;
   report_loss(range.camera, range.blocks);
   if (!files_.has_file(read_errors_.begin()->first.first)) read_errors_.erase(read_errors_.begin());
@@ -194,8 +195,13 @@ std::optional<BlockRange> BlockStore::find_first_run(CameraId camera, BlockRange
     if (logged && (logged->end != number || --row_budget <= 0)) break;
     logged = {logged ? logged->begin : number, number + 1};
   }
+  if (logged) blocks.end = logged->begin;
+  if (!index_.lacks_runs() && !(skips_read_errors && cameras_with_read_errors_.contains(camera))) {
+    const std::optional<BlockRange> run = index_.find_first_run(camera, blocks);
+    return run ? BlockRange{std::max(run->begin, blocks.begin), std::min(run->end, blocks.end)} : logged;
+  }
   std::optional<BlockRange> indexed;
-  index_.visit_extents(camera, {blocks.begin, logged ? logged->begin : blocks.end}, [&](const Extent& extent) {
+  index_.visit_extents(camera, blocks, [&](const Extent& extent) {
     if (indexed && indexed->end != extent.blocks.begin) return false;
     if (skips_read_errors && read_errors_.contains({extent.file, extent.record_offset})) return !indexed;
     indexed = {indexed ? indexed->begin : std::max(blocks.begin, extent.blocks.begin),

@@ -74,6 +74,7 @@ class BlockStore {
   std::uint64_t last_extent_change_count_ = 0;
   // The ends of the reported ranges, by the offset of a record in a chunk file, or of a block's media in a segment.
   std::map<std::pair<FileNumber, std::uint64_t>, std::set<BlockNumber>> read_errors_;
+  std::set<CameraId> cameras_with_read_errors_;
   std::optional<FileNumber> unreadable_file_;
   std::vector<CameraRange> lost_ranges_;
   std::uint64_t damaged_block_count_ = 0;

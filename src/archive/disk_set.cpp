@@ -17,6 +17,9 @@ constexpr Duration kCheckInterval = 1s;
 // Long enough for a disk to spin up. A later one is attached while the node runs.
 constexpr Duration kBootTimeout = 15s;
 constexpr Duration kStallTimeout = 2s;
+// Reads of one disk that are closer than the first belong to one burst. The scrub yields for the second.
+constexpr Duration kMaxBurstGap = 1s;
+constexpr Duration kMaxBurstDuration = 20s;
 constexpr Duration kSlowDiskPenalty = 1min;
 // Four disks take ten times the valley's input. More would multiply the files: 185,000 hold its 30 days.
 constexpr std::size_t kMaxStripeCount = 4;
@@ -108,6 +111,15 @@ std::vector<DiskSet::Change> DiskSet::poll(MonotonicTime now) {
     if (states_[disk].is_stalled) set_offline(disk, "its reads do not complete", changes);
   }
   return changes;
+}
+
+void DiskSet::record_read(State& state) {
+  if (now_ > std::exchange(state.last_read_time, now_) + kMaxBurstGap) state.burst_start_time = now_;
+}
+
+bool DiskSet::is_in_read_burst(DiskIndex disk) const {
+  const State& state = states_[disk];
+  return now_ < std::min(state.last_read_time + kMaxBurstGap, state.burst_start_time + kMaxBurstDuration);
 }
 
 void DiskSet::update_stall(State& state) {

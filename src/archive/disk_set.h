@@ -40,10 +40,13 @@ class DiskSet {
     if (io_class == IoClass::kBackground) return start_disk_task(states_[disk].disk, io_class, std::move(work));
     const std::shared_ptr<Activity> activity = states_[disk].activity;
     ++activity->started_count;
+    if (io_class == IoClass::kRead) record_read(states_[disk]);
     return start_disk_task(states_[disk].disk, io_class, std::move(work), [activity] { ++activity->completed_count; });
   }
   // Whether no read or commit has completed for a long time, although one is running.
   [[nodiscard]] bool is_stalled(DiskIndex disk) const { return states_[disk].is_stalled; }
+  // Whether clients are reading the disk, and have not been for so long that the scrub could fall behind.
+  [[nodiscard]] bool is_in_read_burst(DiskIndex disk) const;
   // Makes the next check write to the disk.
   void report_error(DiskIndex disk) { states_[disk].needs_probe = true; }
   // Also excludes it from select_disks() until then. Returns whether another disk can take its place.
@@ -85,6 +88,8 @@ class DiskSet {
     std::uint64_t last_completed_count = 0;
     MonotonicTime progress_time;
     bool is_stalled = false;
+    MonotonicTime burst_start_time = kDistantPast;
+    MonotonicTime last_read_time = kDistantPast;
 
     DiskTaskPointer<CheckResult> check;
     MonotonicTime next_check_time = kDistantPast;
@@ -101,6 +106,7 @@ class DiskSet {
     std::uint64_t last_selection = 0;
   };
 
+  void record_read(State& state);
   void update_stall(State& state);
   void start_check(State& state);
   void finish_check(DiskIndex disk, std::vector<Change>& changes);

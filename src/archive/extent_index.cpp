@@ -9,14 +9,11 @@ namespace {
 
 using Row = SqliteDatabase::Row;
 
-constexpr std::int64_t kSchemaVersion = 4;
+constexpr std::int64_t kSchemaVersion = 5;
 // Exceeds the longest block. It bounds how far past its end a time query has to scan.
 constexpr Duration kMaxExtentDuration = 2h;
 
-// SQLite's integers are signed, so block numbers are stored with the top bit inverted, which preserves their order.
-constexpr BlockNumber kTopBit = BlockNumber{1} << 63;
-std::int64_t to_column(BlockNumber number) { return static_cast<std::int64_t>(number ^ kTopBit); }
-BlockNumber to_block_number(std::int64_t column) { return static_cast<BlockNumber>(column) ^ kTopBit; }
+using archive::to_column;
 
 template <typename Clock>
 std::int64_t to_column(std::chrono::time_point<Clock, Duration> time) {
@@ -77,11 +74,22 @@ void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, File
 }
 
 ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_(path, is_discarded) {
-  if (find_row(database_, "PRAGMA user_version", {}, parse_integer) != kSchemaVersion) clear();
+  const std::optional<std::int64_t> version = find_row(database_, "PRAGMA user_version", {}, parse_integer);
+  if (version == 4) {
+    // An interrupted upgrade starts again.
+    database_.run_transaction([&] {
+      database_.execute_script("DROP TABLE IF EXISTS runs");
+      database_.execute_script(RunTable::kSchema);
+    });
+    next_unlisted_camera_ = 0;
+  } else if (version != kSchemaVersion) {
+    clear();
+  }
 }
 
 void ExtentIndex::clear() {
   ++change_count_;
+  next_unlisted_camera_.reset();
   database_.reset();
   database_.run_transaction([&] { create_schema(); });
 }
@@ -108,7 +116,29 @@ void ExtentIndex::create_schema() {
       CREATE TABLE expired_blocks (
           camera INTEGER, epoch INTEGER, is_early INTEGER, end_block INTEGER, end_utc INTEGER, capacity_bytes INTEGER,
           PRIMARY KEY (camera, epoch, is_early)) WITHOUT ROWID;)");
+  database_.execute_script(RunTable::kSchema);
+  write_schema_version();
+}
+
+void ExtentIndex::write_schema_version() {
   database_.execute_script(("PRAGMA user_version = " + std::to_string(kSchemaVersion)).c_str());
+}
+
+void ExtentIndex::list_next_runs() {
+  const std::optional<CameraId> camera = find_next_camera(next_unlisted_camera_.value());
+  std::vector<BlockRange> runs;
+  const auto add_extent = [&](const Extent& extent) {
+    if (runs.empty() || runs.back().end != extent.blocks.begin) runs.push_back(extent.blocks);
+    runs.back().end = extent.blocks.end;
+    return true;
+  };
+  if (camera) visit_extents(*camera, BlockRange{}, add_extent);
+  const bool is_last = !camera || *camera >= kMaxNodeIndex;
+  database_.run_transaction([&] {
+    for (const BlockRange& run : runs) runs_.add_blocks(camera.value(), run);
+    if (is_last) write_schema_version();
+  });
+  next_unlisted_camera_ = is_last ? std::nullopt : std::optional(*camera + 1);
 }
 
 void ExtentIndex::add_file(const ChunkFile& file, std::span<const Extent> extents) {
@@ -356,6 +386,7 @@ void ExtentIndex::insert_extent(const Extent& extent) {
                      to_column(extent.times.begin), to_column(extent.times.end), extent.file,
                      static_cast<std::int64_t>(extent.record_offset), extent.has_estimated_dates ? 1 : 0});
   record_reversals(extent);
+  runs_.add_blocks(extent.camera, extent.blocks);
 }
 
 // A reversal is the interval between the end times of two extents that are adjacent in block order, where the second
@@ -381,12 +412,14 @@ bool ExtentIndex::is_in_reversal(const Extent& extent) {
 }
 
 void ExtentIndex::delete_extent(const Extent& extent) {
+  runs_.remove_blocks(extent.camera, extent.blocks);
   ++change_count_;
   database_.execute("DELETE FROM extents WHERE camera = ? AND end_block = ?",
                     {extent.camera, to_column(extent.blocks.end)});
 }
 
 void ExtentIndex::delete_file_rows(FileNumber number) {
+  for (const Extent& extent : list_file_extents(number)) runs_.remove_blocks(extent.camera, extent.blocks);
   ++change_count_;
   database_.execute("DELETE FROM extents WHERE file = ?", {number});
   database_.execute("DELETE FROM files WHERE number = ?", {number});

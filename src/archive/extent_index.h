@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/data_files.h"
-#include "archive/sqlite_database.h"
+#include "archive/run_table.h"
 
 namespace ridgeline::archive {
 
@@ -43,7 +43,7 @@ class ExtentIndex {
   // Visitors return whether to continue, and must not use the index.
   using ExtentVisitor = std::function<bool(const Extent&)>;
 
-  // Starts empty if `is_discarded`, or if the file at `path` has another schema version.
+  // Starts empty if `is_discarded`, or if the file at `path` has a schema version from before 0.8.0 or an unknown one.
   ExtentIndex(const std::string& path, bool is_discarded);
 
   // Where `extents` overlap existing ones, they replace them.
@@ -83,6 +83,13 @@ class ExtentIndex {
   // The first `max_count` files, in block order, that are not held and have an extent of the camera below `key`.
   std::vector<ChunkFile> list_files_below(BlockKey key, std::size_t max_count);
 
+  // True after an upgrade from 0.8.0, until list_next_runs() has been called for each camera.
+  [[nodiscard]] bool lacks_runs() const { return next_unlisted_camera_.has_value(); }
+  void list_next_runs();
+  // The first run of consecutive blocks that overlaps `blocks`, whole. Requires !lacks_runs().
+  std::optional<BlockRange> find_first_run(CameraId camera, BlockRange blocks) {
+    return runs_.find_first_run(camera, blocks);
+  }
   // Visits the extents that overlap `blocks`, in block order.
   void visit_extents(CameraId camera, BlockRange blocks, const ExtentVisitor& visitor);
   // Visits the extents that overlap `times`, in order of their end times. Omits the fields after `times`.
@@ -104,6 +111,7 @@ class ExtentIndex {
 
  private:
   void create_schema();
+  void write_schema_version();
   void insert_extent(const Extent& extent);
   void record_reversals(const Extent& extent);
   bool is_in_reversal(const Extent& extent);
@@ -111,6 +119,8 @@ class ExtentIndex {
   void delete_file_rows(FileNumber number);
 
   SqliteDatabase database_;
+  RunTable runs_{database_};
+  std::optional<CameraId> next_unlisted_camera_;
   std::uint64_t change_count_ = 0;
 };
 

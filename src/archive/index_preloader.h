@@ -4,7 +4,8 @@
 
 namespace ridgeline::archive {
 
-// Reads the index file from start to end, into the page cache. A scan in key order would seek for each page.
+// Reads the index file from start to end, into the page cache. Queries would otherwise block the node for a
+// seek per page.
 class IndexPreloader {
  public:
   IndexPreloader(DiskSet& disks, const std::string& index_path);

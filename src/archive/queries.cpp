@@ -9,7 +9,7 @@ constexpr int kMaxExaminedBlocks = 16384;
 // The directories that are read side by side for a listing that needs one per picture, and for any other.
 constexpr std::size_t kSparsePrefetchCount = 64;
 constexpr std::size_t kDensePrefetchCount = 2;
-constexpr std::size_t kMaxTimelineRows = 32768;
+constexpr std::size_t kMaxTimelineRows = 8192;
 constexpr int kInventoryRows = 8192;
 constexpr int kHoldCostRows = 32;
 
@@ -114,7 +114,7 @@ EstimateNotice list_estimates(Storage& storage, const TimelineRequest& request, 
 InventoryReply list_inventory(Storage& storage, MonotonicTime now, const InventoryRequest& request, ArchiveId requester,
                               const Placement& placement) {
   InventoryReply reply{.next = request.start};
-  if (!storage.can_scan_index()) return reply;
+  if (!storage.can_list_runs()) return reply;
   BlockStore& store = storage.get_store();
   // Of the current camera. Found once, since there may be thousands of both holds and runs.
   std::optional<std::vector<BlockRange>> held_ranges;

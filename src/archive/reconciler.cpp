@@ -97,7 +97,7 @@ MonotonicTime Reconciler::poll(MonotonicTime now, MonotonicTime drained_time) {
   }
   request_lost_ranges(now);
   for (ArchiveId peer = 0; peer < peers_.size(); ++peer) get_session(peer);
-  if (!storage_.can_scan_index()) return kNever;
+  if (!storage_.can_list_runs()) return kNever;
   MonotonicTime deadline = kNever;
   for (ArchiveId peer = 0; peer < peers_.size(); ++peer) {
     if (!links_.get_link(peer).is_connected) continue;

@@ -75,8 +75,8 @@ std::size_t Scrubber::verify_blocks() {
   ReadCache& cache = store_.get_cache();
   if (!std::exchange(is_directory_evicted_, true) && first.number == extent->blocks.begin) {
     cache.evict_directory(extent->file, extent->record_offset);
-    cache.prefetch_directory(extent->file, extent->record_offset, IoClass::kBackground);
   }
+  cache.prefetch_directory(extent->file, extent->record_offset, IoClass::kBackground);
   store_.take_unreadable_file();
   std::vector<StoredBlock> blocks;
   std::size_t step_bytes = 0;

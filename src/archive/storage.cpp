@@ -61,11 +61,17 @@ MonotonicTime Storage::run_maintenance(MonotonicTime now, bool defers_scrub) {
   const StorageTime retention_deadline = retention_.poll(time, compactor_.get_unfinished_file());
   StorageTime deadline = std::min(retention_deadline, log_.seal_old_segment(time));
   if (rebuilder_.has_work() && rebuilder_.run_step()) deadline = time;
+  if (index_.lacks_runs() && preloader_.is_finished()) {
+    index_.list_next_runs();
+    deadline = time;
+  }
   // Compaction waits until retention has made room for its output.
   if (retention_deadline > time) deadline = std::min(deadline, compactor_.poll(time));
   if (oldest_footage_.run_step(retention_.get_oldest_file())) deadline = time;
-  for (Scrubber& scrubber : scrubbers_)
-    deadline = std::min(deadline, defers_scrub ? time + kScrubDeferral : scrubber.poll(time));
+  for (DiskIndex disk = 0; disk < scrubbers_.size(); ++disk) {
+    const bool is_deferred = defers_scrub || files_.get_disks().is_in_read_burst(disk);
+    deadline = std::min(deadline, is_deferred ? time + kScrubDeferral : scrubbers_[disk].poll(time));
+  }
   return clock_origin_ + std::min(deadline, time + 1h).time_since_epoch();
 }
 

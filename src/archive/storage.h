@@ -32,8 +32,7 @@ class Storage {
   HoldStore& get_holds() { return holds_; }
   BlockStore& get_store() { return store_; }
   [[nodiscard]] bool is_index_complete() const { return !rebuilder_.has_work(); }
-  // Whether the index is complete, and so far in memory that a pass over it does not delay commits.
-  [[nodiscard]] bool can_scan_index() const { return is_index_complete() && preloader_.is_finished(); }
+  [[nodiscard]] bool can_list_runs() const { return is_index_complete() && !index_.lacks_runs(); }
   // Whether footage has been lost with a disk since the last call.
   bool take_lost_files() { return rebuilder_.take_lost_files(); }
   // False while compaction is far behind.

@@ -15,8 +15,12 @@ class TimeLapseSampler {
   // Requires interval >= 1s.
   explicit TimeLapseSampler(Duration interval) : interval_(interval) {}
 
-  // Keyframes that are thinned to at least this spacing still include one in every whole interval.
-  [[nodiscard]] Duration get_keyframe_spacing() const { return interval_ / 2 - kMaxJitter; }
+  // Keyframes that are thinned to at least half the interval still include one in every whole interval. That doubles
+  // the disk's seeks, so a long interval is thinned to its full length. The selection then drifts by up to a GOP per
+  // picture, and find_hidden_times() fills the rare interval that it skips.
+  [[nodiscard]] Duration get_keyframe_spacing() const {
+    return interval_ >= 1min ? interval_ : interval_ / 2 - kMaxJitter;
+  }
   [[nodiscard]] bool admit_keyframe(UtcTime time);
   // Thinning can hide all keyframes of an interval in which the footage ends. Returns the times of those, if the next
   // keyframe, which is at `next_time` or absent, would leave an interval without one.

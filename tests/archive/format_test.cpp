@@ -158,6 +158,26 @@ TEST(ArchiveExtentIndex, BlockBoundsAreExactDespiteClockStepsAndAnyInsertionOrde
   }
 }
 
+TEST(ArchiveExtentIndex, RunsAreTheUnionOfTheExtentsAfterAnyChanges) {
+  ExtentIndex index("", false);
+  Random random(1);
+  for (FileNumber file = 1; file < 500; ++file) {
+    const BlockNumber begin = random.draw_index(300);
+    index.add_file(
+        {file}, std::array{Extent{0, {begin, begin + 1 + random.draw_index(12)}, {kStartUtc, kStartUtc + 1s}, file}});
+    if (random.draw_bernoulli(0.7)) index.remove_file(file - static_cast<FileNumber>(random.draw_index(30)));
+    std::vector<BlockRange> expected;
+    index.visit_extents(0, BlockRange{}, [&](const Extent& extent) {
+      if (expected.empty() || expected.back().end != extent.blocks.begin) expected.push_back(extent.blocks);
+      expected.back().end = extent.blocks.end;
+      return true;
+    });
+    std::vector<BlockRange> runs;
+    while (const auto run = index.find_first_run(0, {runs.empty() ? 0 : runs.back().end})) runs.push_back(*run);
+    ASSERT_EQ(runs, expected) << "after file " << file;
+  }
+}
+
 TEST(ArchiveExtentIndex, NewerFileReplacesOverlappedBlocks) {
   ExtentIndex index("", false);
   index.add_file({.number = 1}, std::vector<Extent>{{.blocks = {10, 50}, .file = 1}});

@@ -138,6 +138,24 @@ TEST(ReleasedFormat, ArchiveOf080OpensWholeWithItsIndexAndKeepsTheHeldFootage) {
   EXPECT_EQ(cluster.list_sequences_on_disk(0, 1), held_sequences);
 }
 
+TEST(ReleasedFormat, IndexOf080IsUpgradedAcrossACrashAndRebuildsAPeer) {
+  const std::filesystem::path fixture = kFixtureDirectory.parent_path() / "release_0.8.0";
+  const TemporaryDirectory directory;
+  std::filesystem::copy(fixture / "archive", directory.get_path());
+  ExtentIndex(directory.get_path() / "index.sqlite", false).list_next_runs();
+  ArchiveCluster cluster({.archive_count = 2});
+  cluster.stop_node(0);
+  copy_files(fixture / "archive", cluster.get_disk(0));
+  cluster.get_config(0).index_path = directory.get_path() / "index.sqlite";
+  cluster.start_node(0);
+  EXPECT_EQ(cluster.get_metric(0, "archive_unindexed_files"), 0);
+  cluster.restart_node(1);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  cluster.stop_node(0);
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.find_intact_copies(1).size(), std::ranges::count(read_text_file(fixture / "blocks.txt"), '\n'));
+}
+
 TEST(ReleasedFormat, DirectoryOfEachReleaseIsRestoredWhole) {
   for (const char* release : {"release_0.4.0", "release_0.5.0", "release_0.8.0"}) {
     const std::filesystem::path fixture = kFixtureDirectory.parent_path() / release;

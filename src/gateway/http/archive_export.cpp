@@ -75,10 +75,11 @@ Task<ByteView> ArchiveExport::read_bytes() {
   co_return ByteView(output_);
 }
 
-Task<std::int64_t> ArchiveExport::estimate_picture_count() {
+Task<std::uint64_t> ArchiveExport::estimate_size() {
   const ExportRequest& request = manifest_.request;
   const ArchiveReader::Timeline timeline = co_await reader_.read_timeline(request.begin, request.end);
-  co_return sum_durations(timeline.reply.spans) / request.time_lapse_spacing.value();
+  co_return sum_durations(timeline.reply.spans) / request.time_lapse_spacing.value() *
+      (picture_bytes_ / picture_count_);
 }
 
 Task<std::optional<Block>> ArchiveExport::read_allowed_block() {
@@ -148,6 +149,7 @@ Task<std::optional<TimedBlock>> ArchiveExport::read_time_lapse_block() {
       time = picture->capture_utc;
       keyframe.data = SharedBytes(std::move(picture->file));
     }
+    picture_bytes_ += keyframe.data.size();
     co_return TimedBlock{make_time_lapse_block(keyframe, picture_count_++), {{time, time}}};
   }
   co_return std::nullopt;

@@ -30,8 +30,8 @@ class ArchiveExport {
   // Returns the next bytes of the current part, valid until the next call; empty once the part is whole.
   Task<ByteView> read_bytes();
 
-  // The pictures of the whole time-lapse, from its timeline. Requires ExportRequest::time_lapse_spacing.
-  Task<std::int64_t> estimate_picture_count();
+  // Of the whole time-lapse, from its timeline and its pictures so far. Requires get_picture_count() > 0.
+  Task<std::uint64_t> estimate_size();
   [[nodiscard]] std::int64_t get_picture_count() const { return picture_count_; }
   // Describes what has been exported so far.
   [[nodiscard]] const ExportManifest& get_manifest() const { return manifest_; }
@@ -59,6 +59,7 @@ class ArchiveExport {
   // Follows a keyframe that the archive's thinning had hidden.
   std::optional<Block> postponed_keyframe_;
   std::int64_t picture_count_ = 0;
+  std::uint64_t picture_bytes_ = 0;
   // The next block to write. Empty at the end of the range.
   std::optional<TimedBlock> block_;
   BlockId expected_block_;

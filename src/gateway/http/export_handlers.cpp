@@ -95,8 +95,8 @@ Task<bool> discard_export(ArchiveExport& source, std::uint64_t max_size_bytes) {
       size_bytes += bytes.size();
       if (size_bytes > max_size_bytes) co_return false;
       if (source.get_picture_count() < kSamplePictureCount || std::exchange(is_estimated, true)) continue;
-      const std::int64_t picture_count = co_await source.estimate_picture_count();
-      if (size_bytes / source.get_picture_count() * picture_count > max_size_bytes) co_return false;
+      const std::uint64_t estimated_bytes = co_await source.estimate_size();
+      if (estimated_bytes > max_size_bytes) co_return false;
     }
   }
   co_return true;
