@@ -322,7 +322,8 @@ double schedule_sync(File& file) {
 }
 
 ssize_t read_sparse(int descriptor, char* output, std::size_t size_bytes, off_t offset) {
-  const off_t end = std::clamp<off_t>(::lseek(descriptor, 0, SEEK_END), offset, offset + size_bytes);
+  const off_t end =
+      std::clamp<off_t>(::lseek(descriptor, 0, SEEK_END), offset, offset + static_cast<off_t>(size_bytes));
   std::memset(output, 0, end - offset);
   for (off_t position = offset; (position = ::lseek(descriptor, position, SEEK_DATA)) >= 0 && position < end;) {
     const off_t data_end = std::min(end, ::lseek(descriptor, position, SEEK_HOLE));
@@ -337,7 +338,7 @@ bool write_sparse(int descriptor, const char* input, std::size_t size_bytes, off
   for (std::size_t position = 0; position < size_bytes;) {
     const std::size_t piece_bytes = std::min(size_bytes - position, kPageBytes - (offset + position) % kPageBytes);
     if (std::memcmp(input + position, kZeros, piece_bytes) != 0 &&
-        REAL(pwrite)(descriptor, input + position, piece_bytes, offset + position) < 0)
+        REAL(pwrite)(descriptor, input + position, piece_bytes, offset + static_cast<off_t>(position)) < 0)
       return false;
     position += piece_bytes;
   }

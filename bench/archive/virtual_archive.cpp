@@ -53,6 +53,7 @@ void generate_virtual_archive(const std::filesystem::path& directory, const std:
   const std::filesystem::path data_directory = directory / "template";
   std::filesystem::create_directories(data_directory);
   std::vector<std::unique_ptr<FileSystem>> disks;
+  disks.reserve(virtual_footage::kFootageDiskCount);
   for (std::uint32_t disk = 0; disk < (has_disks ? virtual_footage::kFootageDiskCount : 1); ++disk)
     disks.push_back(make_posix_file_system(has_disks ? data_directory / fmt::format("disk-{}", disk) : data_directory));
   const std::uint64_t record_bytes = virtual_footage::compute_record_bytes(write_gop_files(directory, video_file));

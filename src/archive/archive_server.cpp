@@ -225,7 +225,7 @@ bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const 
     return true;
   }
   if (const auto* end = std::get_if<FetchEnd>(&message)) {
-    repair_fetcher_.handle_end(peer.index, *end);
+    repair_fetcher_.handle_end(now, peer.index, *end);
     return true;
   }
   if (const auto* block = std::get_if<FetchedBlock>(&message)) {
@@ -288,7 +288,7 @@ MonotonicTime ArchiveServer::poll(MonotonicTime now) {
 }
 
 Duration ArchiveServer::get_lag(MonotonicTime now) const {
-  return gateway_monitor_.get_lag(now) + (now < commit_start_time_ + commit_duration_ + 1s ? commit_duration_ : 0s);
+  return gateway_monitor_.get_lag(now) + (now < commit_start_time_ + commit_delay_ + 1s ? commit_delay_ : 0s);
 }
 
 MonotonicTime ArchiveServer::get_commit_deadline() const {
@@ -319,13 +319,13 @@ void ArchiveServer::finish_commit(MonotonicTime now) {
   if (!result) return;
   const std::vector<BlockKey>& keys = *result;
   can_commit_ = true;
-  commit_duration_ += (now - commit_start_time_ - commit_duration_) / 4;
+  if (!keys.empty()) {
+    commit_times_.add_sample(now, now - commit_start_time_);
+    commit_delay_ += (commit_times_.get_queue_delay(now) - commit_delay_) / 4;
+  }
   ++environment_.counters.commits;
   environment_.counters.committed_blocks += keys.size();
-  const auto report_durable = [&](const BlockKey& key) {
-    environment_.context.observer->on_durable(key.camera, BlockId::from_number(key.number));
-  };
-  std::ranges::for_each(keys, report_durable);
+  for (const BlockKey& key : keys) report_durable(key);
   for (auto& [gateway, acks] : std::exchange(committing_acks_, {})) {
     for (const StoreAck& ack : acks) {
       if (!std::ranges::binary_search(keys, ack.key)) report_durable(ack.key);
@@ -333,6 +333,10 @@ void ArchiveServer::finish_commit(MonotonicTime now) {
     if (!acks.empty()) send_message(gateway, StoreReply{.durable = std::move(acks)});
   }
   reconciler_.announce_blocks(keys);
+}
+
+void ArchiveServer::report_durable(BlockKey key) const {
+  environment_.context.observer->on_durable(key.camera, BlockId::from_number(key.number));
 }
 
 MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
@@ -358,6 +362,9 @@ MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
     maintenance_retry_time_ = now + kErrorRetryDelay;
   }
   if (now < maintenance_retry_time_) deadline = std::min(deadline, maintenance_retry_time_);
+  const std::vector<BlockKey> refilled_keys = storage_.get_refill_writer().take_published_keys();
+  for (const BlockKey& key : refilled_keys) report_durable(key);
+  reconciler_.announce_blocks(refilled_keys);
   if (!was_index_complete && storage_.is_index_complete()) {
     for (const NodeId gateway : std::set(environment_.gateways)) report_epochs(now, gateway);
   }

@@ -72,6 +72,7 @@ class ArchiveServer {
   // Whether this node is retiring, and every other has copied its footage.
   [[nodiscard]] bool is_drained() const;
   Outcome try_request(MonotonicTime now, NodeId peer, const ArchiveMessage& message, ReadWaiter& waiter);
+  void report_durable(BlockKey key) const;
   void reject_block(NodeId gateway, BlockKey key);
   void resume_requests(MonotonicTime now);
   // How long live blocks wait, on their way and for the disk.
@@ -107,8 +108,9 @@ class ArchiveServer {
   MonotonicTime maintenance_retry_time_ = kDistantPast;
   MonotonicTime hold_retry_time_ = kDistantPast;
   MonotonicTime commit_start_time_;
-  // An average.
-  Duration commit_duration_{};
+  PathEstimator commit_times_;
+  // How much longer than the quickest one commits take, on average.
+  Duration commit_delay_{};
   bool can_commit_ = true;
 };
 

@@ -168,11 +168,7 @@ void Compactor::start_step(StorageTime now, Output& output) {
   next_step_time_ = now + kStepInterval;
   const auto copy = [writer = output.writer, step_bytes, number](FileSystem& file_system) {
     writer->run_step(step_bytes);
-    if (writer->is_finished()) {
-      file_system.rename_file(format_file_name(number, FileKind::kPartial),
-                              format_file_name(number, FileKind::kChunks));
-      file_system.sync_directory();
-    }
+    if (writer->is_finished()) publish_partial_file(file_system, number);
     return writer;
   };
   output.step = files_.get_disks().start_task(disk, IoClass::kBackground, copy);

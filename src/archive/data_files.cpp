@@ -24,6 +24,11 @@ std::monostate remove_data_file(FileSystem& file_system, FileNumber number, File
 
 }  // namespace
 
+void publish_partial_file(FileSystem& file_system, FileNumber number) {
+  file_system.rename_file(format_file_name(number, FileKind::kPartial), format_file_name(number, FileKind::kChunks));
+  file_system.sync_directory();
+}
+
 void DataFiles::load_directory() {
   const std::vector<std::string> names = disks_.get_file_system(kDataDirectory).list_files();
   replace_files(kDataDirectory, names);

@@ -10,6 +10,9 @@
 
 namespace ridgeline::archive {
 
+// Durably renames a partial file, which must be synced, to a chunk file. For a task; see DataFiles::mark_published().
+void publish_partial_file(FileSystem& file_system, FileNumber number);
+
 // The archive's files by number: their names, sizes and disks. Those of a disk that is offline are not among them.
 // Methods throw std::system_error on I/O errors.
 class DataFiles {

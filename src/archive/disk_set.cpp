@@ -238,13 +238,11 @@ bool DiskSet::report_slow_disk(DiskIndex disk) {
   return true;
 }
 
-std::vector<DiskIndex> DiskSet::select_disks(std::uint64_t size_bytes) {
-  if (!has_footage_disks()) return {kDataDirectory};
+std::vector<DiskIndex> DiskSet::rank_disks(std::uint64_t size_bytes) const {
   std::vector<DiskIndex> disks;
   for (DiskIndex disk = 1; disk < get_count(); ++disk) {
     if (states_[disk].is_writable) disks.push_back(disk);
   }
-  if (disks.empty()) throw std::system_error(EIO, std::generic_category(), "none of archive.disks is writable");
   const auto get_rank = [&](DiskIndex disk) {
     const State& state = states_[disk];
     // Those without room for everything are ordered by their exact room.
@@ -252,6 +250,23 @@ std::vector<DiskIndex> DiskSet::select_disks(std::uint64_t size_bytes) {
                       (kMaxFreeBytes - state.free_bytes) / kFreeSpaceResolutionBytes, state.last_selection);
   };
   std::ranges::stable_sort(disks, {}, get_rank);
+  return disks;
+}
+
+std::optional<DiskIndex> DiskSet::select_disk(std::uint64_t size_bytes, const std::set<DiskIndex>& busy_disks) {
+  for (const DiskIndex disk : rank_disks(size_bytes)) {
+    State& state = states_[disk];
+    if (busy_disks.contains(disk) || state.free_bytes < 2 * size_bytes || now_ < state.exclusion_end_time) continue;
+    state.last_selection = ++selection_count_;
+    return disk;
+  }
+  return std::nullopt;
+}
+
+std::vector<DiskIndex> DiskSet::select_disks(std::uint64_t size_bytes) {
+  if (!has_footage_disks()) return {kDataDirectory};
+  std::vector<DiskIndex> disks = rank_disks(size_bytes);
+  if (disks.empty()) throw std::system_error(EIO, std::generic_category(), "none of archive.disks is writable");
   disks.resize(std::min(disks.size(), kMaxStripeCount));
   // The shares are uneven.
   const auto is_unsuitable = [&](const State& state) {

@@ -55,6 +55,8 @@ class DiskSet {
   bool report_slow_disk(DiskIndex disk);
   // The disks over which to spread `size_bytes` of new chunk files. Throws std::system_error if none is writable.
   std::vector<DiskIndex> select_disks(std::uint64_t size_bytes);
+  // The best footage disk with room for one file, if there is one outside `busy_disks`.
+  std::optional<DiskIndex> select_disk(std::uint64_t size_bytes, const std::set<DiskIndex>& busy_disks);
   // Adjusts the free space until the next check.
   void record_growth(DiskIndex disk, std::int64_t size_bytes);
 
@@ -106,6 +108,8 @@ class DiskSet {
     std::uint64_t last_selection = 0;
   };
 
+  // The writable footage disks, the best for `size_bytes` first.
+  [[nodiscard]] std::vector<DiskIndex> rank_disks(std::uint64_t size_bytes) const;
   void record_read(State& state);
   void update_stall(State& state);
   void start_check(State& state);

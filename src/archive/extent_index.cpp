@@ -13,8 +13,6 @@ constexpr std::int64_t kSchemaVersion = 5;
 // Exceeds the longest block. It bounds how far past its end a time query has to scan.
 constexpr Duration kMaxExtentDuration = 2h;
 
-using archive::to_column;
-
 template <typename Clock>
 std::int64_t to_column(std::chrono::time_point<Clock, Duration> time) {
   return time.time_since_epoch().count();
@@ -97,7 +95,7 @@ void ExtentIndex::clear() {
 // Losing the last transactions is safe: a boot indexes the files that the index does not list. In `expired_blocks`,
 // `capacity_bytes` holds the retention period in microseconds unless `is_early`, or 0 if that is unknown. A row without
 // an `end_block` only records its epoch.
-// Only 0.8.0 sets the last three columns of `files`.
+// Only 0.8.0 sets the last two columns of `files`.
 void ExtentIndex::create_schema() {
   database_.execute_script(R"(
       CREATE TABLE files (
@@ -166,6 +164,21 @@ void ExtentIndex::add_file(const ChunkFile& file, std::span<const Extent> extent
 
 void ExtentIndex::remove_file(FileNumber number) {
   database_.run_transaction([&] { delete_file_rows(number); });
+}
+
+// Each extent is on pages of its own, and the node waits while a checkpoint writes them.
+bool ExtentIndex::remove_file_part(FileNumber number) {
+  constexpr std::size_t kMaxExtentCount = 32;
+  const std::vector<Extent> extents = list_file_extents(number);
+  if (extents.size() <= kMaxExtentCount) {
+    remove_file(number);
+    return true;
+  }
+  database_.run_transaction([&] {
+    database_.execute("UPDATE files SET has_unchecked_dates = 1 WHERE number = ?", {number});
+    for (const Extent& extent : std::span(extents).first(kMaxExtentCount)) delete_extent(extent);
+  });
+  return false;
 }
 
 void ExtentIndex::expire_file(FileNumber number, ExpiryLimit limit) {

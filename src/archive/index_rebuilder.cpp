@@ -18,7 +18,6 @@ IndexRebuilder::IndexRebuilder(DataFiles& files, ExtentIndex& index) : files_(fi
   // The index has the times from before such a jump. It is emptied first, in case of a crash in between.
   if (files.has_unrecorded_clock_jumps()) index.clear();
   files.record_clock_jumps();
-  index.remove_unchecked_files();
   compare_files();
   if (!may_drop_absent_files()) return;
   if (absent_files_.size() > std::max(kMaxAbsentFiles, files.list_files(FileKind::kChunks).size())) {
@@ -30,6 +29,7 @@ IndexRebuilder::IndexRebuilder(DataFiles& files, ExtentIndex& index) : files_(fi
 }
 
 void IndexRebuilder::compare_files() {
+  index_.remove_unchecked_files();
   std::vector<FileNumber> indexed;
   std::vector<FileNumber> absent;
   for (const ChunkFile& file : index_.list_files()) {
@@ -37,7 +37,8 @@ void IndexRebuilder::compare_files() {
     if (files_.has_file(file.number)) files_.set_size(file.number, file.size_bytes);
   }
   if (absent.size() > absent_files_.size()) absence_time_ = files_.get_time();
-  absent_files_ = std::move(absent);
+  // Retention waits for the oldest.
+  absent_files_.assign(absent.rbegin(), absent.rend());
   scans_.clear();
   unindexed_files_.clear();
   std::ranges::set_difference(files_.list_files(FileKind::kChunks), indexed, std::back_inserter(unindexed_files_));
@@ -55,8 +56,7 @@ bool IndexRebuilder::run_step() {
   if (disk_change_count_ != files_.get_disk_change_count()) compare_files();
   // Before the scans, whose extents may replace theirs.
   if (!absent_files_.empty() && may_drop_absent_files()) {
-    index_.remove_file(absent_files_.back());
-    absent_files_.pop_back();
+    if (index_.remove_file_part(absent_files_.back())) absent_files_.pop_back();
     has_lost_files_ = true;
     return true;
   }

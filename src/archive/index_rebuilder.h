@@ -44,6 +44,7 @@ class IndexRebuilder {
   // Files are indexed in ascending order, since a later copy of a block replaces a damaged one.
   std::deque<Scan> scans_;
   std::deque<FileNumber> unindexed_files_;
+  // In descending order.
   std::vector<FileNumber> absent_files_;
   // Since when there have been any.
   MonotonicTime absence_time_;

@@ -9,6 +9,9 @@ constexpr int kRowsPerPoll = 8192;
 // One fetch is one seek on the source.
 constexpr double kFetchBytes = 2 << 20;
 constexpr double kMaxFetchBlocks = 32;
+// A refill's fetch becomes one record, of about the size that compaction makes. Less is not worth a file.
+constexpr double kRefillFetchBytes = 12 << 20;
+constexpr BlockNumber kMinRefillBlocks = 100;
 // The window bounds the burst that follows a stall of a source.
 constexpr Duration kWindowDuration = 250ms;
 constexpr std::size_t kMaxFetchCount = 256;
@@ -55,6 +58,7 @@ bool RepairFetcher::handle_block(MonotonicTime now, ArchiveId source, const Fetc
       !is_media_intact(media.view(), fetched.checksum)) {
     return false;
   }
+  if (!fetch.blocks.empty() && key.number <= fetch.blocks.back().entry.get_number()) return false;
   --fetch.pending_block_count;
   const auto size_bytes = static_cast<double>(media.size() + sizeof(RecordEntry));
   pacer_.spend_tokens(size_bytes - fetch.block_bytes);
@@ -62,22 +66,43 @@ bool RepairFetcher::handle_block(MonotonicTime now, ArchiveId source, const Fetc
   mean_block_bytes_ += kAverageWeight * (size_bytes - mean_block_bytes_);
   const StorageTime stored_at = storage_.get_time(now) - fetched.age;
   queue_.record_age(key, stored_at);
-  // A copy that a gateway delivered meanwhile may already be acked, so it stays.
-  const auto logged = storage_.get_log().get_blocks().find(key);
-  if (logged != storage_.get_log().get_blocks().end() && !storage_.get_store().has_read_error(logged->second))
-    return true;
-  storage_.get_log().add_block({header, static_cast<std::uint32_t>(media.size()), fetched.checksum, stored_at}, media);
-  ++repaired_block_count_;
+  const RecordEntry entry{header, static_cast<std::uint32_t>(media.size()), fetched.checksum, stored_at};
+  if (fetch.is_refill) {
+    fetch.blocks.push_back({entry, media});
+  } else {
+    add_to_log(entry, media);
+  }
   return true;
 }
 
-void RepairFetcher::handle_end(ArchiveId source, const FetchEnd& end) {
+void RepairFetcher::add_to_log(const RecordEntry& entry, const SharedBytes& media) {
+  // A copy that a gateway delivered meanwhile may already be acked, so it stays.
+  const auto logged = storage_.get_log().get_blocks().find(get_key(entry.header));
+  if (logged != storage_.get_log().get_blocks().end() && !storage_.get_store().has_read_error(logged->second)) return;
+  storage_.get_log().add_block(entry, media);
+  ++repaired_block_count_;
+}
+
+void RepairFetcher::handle_end(MonotonicTime now, ArchiveId source, const FetchEnd& end) {
   const auto position = fetches_.find(end.exchange);
-  if (position != fetches_.end() && position->second.source == source) finish_fetch(position);
+  if (position == fetches_.end() || position->second.source != source) return;
+  Fetch& fetch = position->second;
+  // The rest of an incomplete fetch is requested again, which needs these blocks to be stored already.
+  if (fetch.is_refill && fetch.pending_block_count == 0 && storage_.get_refill_writer().is_usable()) {
+    repaired_block_count_ += fetch.blocks.size();
+    storage_.get_refill_writer().add_record(storage_.get_time(now), std::exchange(fetch.blocks, {}));
+  }
+  finish_fetch(position);
+}
+
+bool RepairFetcher::is_refill(const Repair& repair) const {
+  return repair.is_required && !repair.is_held && repair.blocks.end - repair.blocks.begin >= kMinRefillBlocks &&
+         storage_.get_refill_writer().is_usable();
 }
 
 RepairFetcher::Fetches::iterator RepairFetcher::finish_fetch(Fetches::iterator position) {
   Fetch& fetch = position->second;
+  for (const auto& [entry, media] : fetch.blocks) add_to_log(entry, media);
   if (fetch.pending_block_count > 0) {
     pacer_.spend_tokens(-static_cast<double>(fetch.pending_block_count) * fetch.block_bytes);
     fetch.repair.sources.erase(fetch.source);
@@ -90,9 +115,10 @@ MonotonicTime RepairFetcher::poll(MonotonicTime now) {
   for (int row_budget = kRowsPerPoll; queue_.get_range_count() > 0;) {
     if (now < pacer_.get_ready_time()) return pacer_.get_ready_time();
     if (row_budget <= 0) return now;
-    if (is_window_full() || !storage_.has_room() || !storage_.get_log().has_spare_capacity() ||
-        !start_fetch(row_budget))
-      break;
+    const bool has_room = is_refill(queue_.get_first())
+                              ? storage_.get_refill_writer().has_room()
+                              : storage_.has_room() && storage_.get_log().has_spare_capacity();
+    if (is_window_full() || !has_room || !start_fetch(row_budget)) break;
   }
   return kNever;
 }
@@ -112,8 +138,10 @@ bool RepairFetcher::start_fetch(int& row_budget) {
   if (!first.is_held) {
     rest.begin = std::clamp(storage_.get_index().find_expired_end({first.camera, rest.end - 1}), rest.begin, rest.end);
   }
-  const auto max_count = static_cast<BlockNumber>(std::clamp(kFetchBytes / mean_block_bytes_, 1.0, kMaxFetchBlocks));
-  Fetch fetch{select_source(first), first, 0, mean_block_bytes_};
+  Fetch fetch{select_source(first), first, 0, mean_block_bytes_, is_refill(first)};
+  const auto max_count = static_cast<BlockNumber>(
+      fetch.is_refill ? std::clamp(kRefillFetchBytes / mean_block_bytes_, 1.0, double{kMaxRecordEntries})
+                      : std::clamp(kFetchBytes / mean_block_bytes_, 1.0, kMaxFetchBlocks));
   rest.end = fetch.repair.blocks.begin = rest.end - std::min(rest.end - rest.begin, max_count);
   // Blocks that are being fetched are not skipped, because that fetch may fail.
   const bool is_being_fetched = std::ranges::any_of(fetches_, [&](const auto& other) {
@@ -146,7 +174,8 @@ ArchiveId RepairFetcher::select_source(const Repair& repair) const {
 }
 
 bool RepairFetcher::has_required_blocks(ArchiveId source) const {
-  return queue_.has_required_blocks(source) || std::ranges::any_of(fetches_, [&](const auto& fetch) {
+  return storage_.get_refill_writer().has_unpublished_blocks() || queue_.has_required_blocks(source) ||
+         std::ranges::any_of(fetches_, [&](const auto& fetch) {
            return fetch.second.repair.is_required && fetch.second.repair.sources.contains(source);
          });
 }

@@ -23,7 +23,7 @@ class RepairFetcher {
   void remove_source(ArchiveId source);
   // Returns false if the block was not requested or is damaged.
   bool handle_block(MonotonicTime now, ArchiveId source, const FetchedBlock& fetched);
-  void handle_end(ArchiveId source, const FetchEnd& end);
+  void handle_end(MonotonicTime now, ArchiveId source, const FetchEnd& end);
   // Starts fetches. Returns when to call again if no message arrives and no commit happens meanwhile.
   MonotonicTime poll(MonotonicTime now);
 
@@ -39,10 +39,15 @@ class RepairFetcher {
     std::uint64_t pending_block_count = 0;
     // What each of those has been charged to the pacer.
     double block_bytes = 0;
+    // Its blocks are collected, to go to the RefillWriter as one record.
+    bool is_refill = false;
+    std::vector<RefillWriter::Block> blocks;
   };
   using Fetches = std::map<std::uint64_t, Fetch>;
 
   [[nodiscard]] bool is_window_full() const;
+  [[nodiscard]] bool is_refill(const Repair& repair) const;
+  void add_to_log(const RecordEntry& entry, const SharedBytes& media);
   // Returns false if the first blocks of the queue must wait for another fetch.
   bool start_fetch(int& row_budget);
   [[nodiscard]] ArchiveId select_source(const Repair& repair) const;

@@ -26,6 +26,7 @@ Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& confi
       clock_origin_(now - log_.get_recovered_time().time_since_epoch()),
       store_(files, log_, index_),
       compactor_(files, log_, index_, store_, get_max_age_spread(config)),
+      refill_writer_(files, index_, store_, get_segment_bytes(config) / 4, get_max_age_spread(config)),
       hold_keeper_(files, log_, index_, store_, holds_),
       retention_(files, log_, index_, holds_, hold_keeper_, {config.retention, config.quota_bytes}),
       oldest_footage_(files),
@@ -67,6 +68,7 @@ MonotonicTime Storage::run_maintenance(MonotonicTime now, bool defers_scrub) {
   }
   // Compaction waits until retention has made room for its output.
   if (retention_deadline > time) deadline = std::min(deadline, compactor_.poll(time));
+  deadline = std::min(deadline, refill_writer_.poll(time));
   if (oldest_footage_.run_step(retention_.get_oldest_file())) deadline = time;
   for (DiskIndex disk = 0; disk < scrubbers_.size(); ++disk) {
     const bool is_deferred = defers_scrub || files_.get_disks().is_in_read_burst(disk);

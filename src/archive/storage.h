@@ -6,6 +6,7 @@
 #include "archive/index_preloader.h"
 #include "archive/index_rebuilder.h"
 #include "archive/oldest_footage.h"
+#include "archive/refill_writer.h"
 #include "archive/retention.h"
 #include "archive/scrubber.h"
 
@@ -30,11 +31,15 @@ class Storage {
   [[nodiscard]] const SegmentLog& get_log() const { return log_; }
   ExtentIndex& get_index() { return index_; }
   HoldStore& get_holds() { return holds_; }
+  RefillWriter& get_refill_writer() { return refill_writer_; }
   BlockStore& get_store() { return store_; }
   [[nodiscard]] bool is_index_complete() const { return !rebuilder_.has_work(); }
   [[nodiscard]] bool can_list_runs() const { return is_index_complete() && !index_.lacks_runs(); }
   // Whether footage has been lost with a disk since the last call.
-  bool take_lost_files() { return rebuilder_.take_lost_files(); }
+  bool take_lost_files() {
+    const bool has_failed_refill = refill_writer_.take_failure();
+    return rebuilder_.take_lost_files() || has_failed_refill;
+  }
   // False while compaction is far behind.
   [[nodiscard]] bool has_room() const { return !log_.is_backlog_full(); }
   bool take_regained_space() { return retention_.take_regained_space(); }
@@ -52,6 +57,7 @@ class Storage {
   MonotonicTime clock_origin_;
   BlockStore store_;
   Compactor compactor_;
+  RefillWriter refill_writer_;
   HoldKeeper hold_keeper_;
   Retention retention_;
   OldestFootage oldest_footage_;

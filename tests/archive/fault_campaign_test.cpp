@@ -11,14 +11,15 @@ constexpr CameraId kCameraCount = 4;
 
 class FaultCampaign {
  public:
-  explicit FaultCampaign(std::uint64_t seed)
+  FaultCampaign(std::uint64_t seed, const std::vector<std::string>& disks)
       : random_(seed),
+        disk_count_(static_cast<DiskIndex>(1 + disks.size())),
         archive_count_(seed % 4 == 3 ? 5 : 3),
         cluster_({.archive_count = archive_count_,
+                  .disks = disks,
                   .segment_bytes = std::uint64_t{4096} << random_.draw_index(6),
                   .scrub_period = 3s},
                  seed) {
-    for (std::uint32_t node = 0; node < archive_count_; ++node) snapshots_.emplace_back();
     cluster_.step_hook = [this] { generate_load(); };
   }
 
@@ -45,6 +46,10 @@ class FaultCampaign {
  private:
   std::uint32_t draw_node() { return static_cast<std::uint32_t>(random_.draw_index(archive_count_)); }
 
+  DiskIndex draw_disk() {
+    return disk_count_ == 1 ? kDataDirectory : static_cast<DiskIndex>(random_.draw_index(disk_count_));
+  }
+
   // New blocks, gaps, and backfill of earlier blocks, through either gateway.
   void generate_load() {
     if (!is_loading_ || !random_.draw_bernoulli(0.05)) return;
@@ -57,15 +62,21 @@ class FaultCampaign {
   }
 
   void apply_disk_fault(std::uint32_t node) {
-    SimulatedFileSystem& disk = cluster_.get_disk(node);
+    const DiskIndex index = draw_disk();
+    SimulatedFileSystem& disk = cluster_.get_disk(node, index);
     const auto kind = random_.draw_index(3);
     if (kind == 0) {
       for (int flip_count = 0; flip_count < 5; ++flip_count) disk.flip_random_bit();
       return;
     }
-    cluster_.stop_node(node);
-    disk.restore_snapshot(kind == 1 ? snapshots_[node] : SimulatedFileSystem::Snapshot{});
-    if (random_.draw_bernoulli(0.7)) cluster_.start_node(node);
+    const bool is_hot_swap = disk_count_ > 1 && random_.draw_bernoulli(0.5);
+    if (!is_hot_swap) cluster_.stop_node(node);
+    disk.restore_snapshot(kind == 1 ? snapshots_[{node, index}] : SimulatedFileSystem::Snapshot{});
+    if (is_hot_swap) {
+      ++cluster_.get_disk_limits(node, index).mount_generation;
+    } else if (random_.draw_bernoulli(0.7)) {
+      cluster_.start_node(node);
+    }
   }
 
   void apply_availability_fault(std::uint32_t node) {
@@ -74,13 +85,14 @@ class FaultCampaign {
       return;
     }
     WiredEndpoint::Status& status = cluster_.get_status(node);
-    switch (random_.draw_index(8)) {
+    const DiskIndex disk = draw_disk();
+    switch (random_.draw_index(disk == kDataDirectory ? 8 : 10)) {
       case 0:
         return cluster_.stop_node(node);
       case 1:
         return cluster_.restart_node(node);
       case 2:
-        return cluster_.get_disk(node).arm_power_loss(random_.draw_index(12));
+        return cluster_.get_disk(node, disk).arm_power_loss(random_.draw_index(12));
       case 3:
         status.is_running = !status.is_running;
         return;
@@ -88,9 +100,15 @@ class FaultCampaign {
         status.is_isolated = !status.is_isolated;
         return;
       case 5:
-        return cluster_.get_disk(node).set_sync_failing(true);
+        return cluster_.get_disk(node, disk).set_sync_failing(true);
       case 6:
-        return cluster_.get_disk(node).set_full(true);
+        return cluster_.get_disk(node, disk).set_full(true);
+      case 8:
+        cluster_.get_disk_limits(node, disk).is_offline = true;
+        return;
+      case 9:
+        cluster_.get_disk_limits(node, disk).read_delay = cluster_.get_disk_limits(node, disk).write_delay = 5s;
+        return;
       default:
         return cluster_.restart_gateway(random_.draw_index(2));
     }
@@ -113,10 +131,12 @@ class FaultCampaign {
   // Ends with a power loss on all nodes at once, which finds any ack that preceded its sync.
   void heal_and_check_copies() {
     for (std::uint32_t node = 0; node < archive_count_; ++node) {
-      cluster_.stop_node(node);
-      cluster_.get_disk(node).lose_power();
-      cluster_.get_disk(node).set_sync_failing(false);
-      cluster_.get_disk(node).set_full(false);
+      cluster_.cut_power(node);
+      for (DiskIndex disk = 0; disk < disk_count_; ++disk) {
+        cluster_.get_disk(node, disk).set_sync_failing(false);
+        cluster_.get_disk(node, disk).set_full(false);
+        cluster_.get_disk_limits(node, disk) = {};
+      }
       cluster_.get_status(node).is_isolated = false;
       cluster_.start_node(node);
     }
@@ -126,7 +146,8 @@ class FaultCampaign {
     for (int attempt = 0; attempt < 20 && count_missing_copies() > 0; ++attempt) cluster_.run_for(1s);
     ASSERT_EQ(count_missing_copies(), 0);
     const std::uint32_t node = draw_node();
-    snapshots_[node] = cluster_.get_disk(node).take_snapshot();
+    for (DiskIndex disk = 0; disk < disk_count_; ++disk)
+      snapshots_[{node, disk}] = cluster_.get_disk(node, disk).take_snapshot();
     is_loading_ = true;
     cluster_.run_for(from_seconds(random_.draw_uniform(0, 1)));
   }
@@ -144,25 +165,31 @@ class FaultCampaign {
   }
 
   Random random_;
+  DiskIndex disk_count_;
   std::uint32_t archive_count_;
   ArchiveCluster cluster_;
-  std::vector<SimulatedFileSystem::Snapshot> snapshots_;
+  std::map<std::pair<std::uint32_t, DiskIndex>, SimulatedFileSystem::Snapshot> snapshots_;
   std::map<CameraId, std::uint32_t> next_sequences_;
   bool is_loading_ = true;
 };
 
-TEST(ArchiveFaultCampaign, KeepsEverySavedBlockAndRestoresThreeCopies) {
+void run_campaign(const std::vector<std::string>& disks) {
   const char* setting = std::getenv("RIDGELINE_ARCHIVE_SEEDS");
   const std::uint64_t seed_count = setting != nullptr ? std::stoull(setting) : 16;
   for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
-    FaultCampaign campaign(seed);
+    FaultCampaign campaign(seed, disks);
     for (int round = 0; round < 5; ++round) {
       campaign.run_round();
-      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", round " << round;
+      ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed << ", round " << round;
     }
     EXPECT_GT(campaign.get_saved_count(), 200) << "seed " << seed;
   }
 }
+
+TEST(ArchiveFaultCampaign, KeepsEverySavedBlockAndRestoresThreeCopies) { run_campaign({}); }
+
+// Each fault strikes one disk, or the data directory alone.
+TEST(ArchiveFaultCampaign, DoesSoWithFootageDisks) { run_campaign({"a", "b", "c"}); }
 
 }  // namespace
 }  // namespace ridgeline::archive

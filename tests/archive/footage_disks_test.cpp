@@ -148,6 +148,55 @@ TEST_F(ArchiveDisks, LostDataDirectoryCostsOnlyTheLog) {
   expect_all_footage_on_node_0();
 }
 
+TEST_F(ArchiveDisks, EmptyNodeIsRefilledPastItsLog) {
+  store_blocks(400);
+  lose_data_directory();
+  cluster.wipe_node(0);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  EXPECT_EQ(cluster.find_intact_copies(0).size(), kCameraCount * block_count);
+  EXPECT_LT(cluster.get_metric(0, "archive_blocks_committed_total"), kCameraCount * block_count / 4);
+  cluster.cut_power(0);
+  cluster.start_node(0);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  EXPECT_EQ(get_repaired_count(), 0);
+  expect_all_footage_on_node_0();
+}
+
+TEST_F(ArchiveDisks, RefillIsCompleteOnceReconciledWhateverInterruptsIt) {
+  store_blocks(400);
+  Random random(1);
+  for (int round = 0; round < 24; ++round) {
+    lose_data_directory();
+    cluster.wipe_node(0);
+    cluster.run_for(100ms);
+    ASSERT_TRUE(cluster.run_until([&] { return get_repaired_count() > 400.0 * static_cast<double>(round / 3 % 4); }));
+    const auto disk = static_cast<DiskIndex>(1 + random.draw_index(kDiskCount));
+    if (round % 3 == 0) cluster.restart_node(1);
+    for (DiskIndex other = 1; round % 3 == 1 && other <= disk; ++other)
+      cluster.get_disk(0, other).set_sync_failing(true);
+    if (round % 3 == 2) replace_disk(disk);
+    cluster.run_for(1500ms);
+    for (DiskIndex other = 1; other <= disk; ++other) cluster.get_disk(0, other).set_sync_failing(false);
+    ASSERT_TRUE(cluster.run_until_reconciled());
+    // A node answers from its log before the commit.
+    cluster.run_for(20ms);
+    cluster.cut_power(0);
+    ASSERT_EQ(cluster.find_intact_copies(0).size(), kCameraCount * block_count) << "round " << round;
+  }
+}
+
+TEST_F(SoleArchiveDisks, SeekReadsOnlyTheRecordsNearItsKeyframe) {
+  store_blocks(1000);
+  cluster.restart_node(0);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  for (DiskIndex disk = 1; disk <= kDiskCount; ++disk) cluster.get_disk_limits(0, disk).read_delay = 100ms;
+  const MonotonicTime start = cluster.get_time();
+  const ReadQuery query{
+      .start_utc = get_capture_utc(1005), .end_utc = get_capture_utc(1006), .start_at_keyframe = true};
+  EXPECT_EQ(cluster.read_blocks(query).sequences, make_sequences(1000, 1006));
+  EXPECT_LT(cluster.get_time() - start, 500ms);
+}
+
 TEST_F(ArchiveDisks, DiskOfAnotherNodeIsNotUsed) {
   const SimulatedFileSystem::Snapshot foreign = cluster.get_disk(1, 1).take_snapshot();
   replace_disk(1, foreign);

@@ -208,6 +208,16 @@ TEST_F(ArchiveReadTest, TimeLapseHasTheLastIntervalBeforeAGapAndBeforeTheEnd) {
   EXPECT_EQ(hash_video(send_get(make_range_target("export.mp4", 0s, 1h) + query).body()).size(), 4);
 }
 
+TEST_F(ArchiveReadTest, TimeLapseOfALongIntervalHasOnePictureInEachDespiteAGopThatDoesNotDivideIt) {
+  const std::vector<Block> blocks = make_blocks(1);
+  for (std::uint32_t index = 0; index < 47; ++index) archive_blocks(move_to_epoch(blocks, index + 1, index * 13s));
+  const Json manifest = parse_body(send_get(make_range_target("export.json", 0s, 1h) + "&time_lapse_s=60"));
+  std::vector<std::int64_t> intervals;
+  for (const Json& time : manifest["picture_times"])
+    intervals.push_back((parse_utc(time).value() - kFootageStart) / 1min);
+  EXPECT_THAT(intervals, testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
+}
+
 TEST_F(ArchiveReadTest, BothMomentsOfAClockStepStartAtAKeyframeBeforeBegin) {
   std::vector<Block> blocks = make_blocks(120);
   for (std::size_t index = 18; index < blocks.size(); ++index) blocks[index].header.capture_utc -= 2s;
