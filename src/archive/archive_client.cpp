@@ -13,6 +13,8 @@ namespace archive {
 namespace {
 
 constexpr std::size_t kMaxActiveRequests = 32;
+// A shorter one is jitter.
+constexpr Duration kMinPingDelay = 15ms;
 
 class Client final : public ArchiveClient {
  public:
@@ -135,6 +137,21 @@ class Client final : public ArchiveClient {
     return nodes_with_epochs_.size() == links_.get_placement().get_nodes().size();
   }
 
+  [[nodiscard]] StoreTraffic get_store_traffic(MonotonicTime now) const override {
+    std::vector<Duration> delays;
+    for (const ArchiveId node : links_.get_placement().get_nodes()) {
+      const ArchiveLinks::Link& link = links_.get_link(node);
+      if (link.is_responsive() && link.pong->is_writable && link.busy_interval_count > 0)
+        delays.push_back(link.outbound_path.get_queue_delay(now));
+    }
+    std::ranges::sort(delays);
+    // Pings do not wait for a disk, and one slow node does not move their median. A block's age is the steadier
+    // measure.
+    const Duration ping_delay = delays.empty() ? Duration::zero() : delays[(delays.size() - 1) / 2];
+    return {ping_delay < kMinPingDelay ? ping_delay : replicator_.find_delivery_delay(now).value_or(ping_delay),
+            replicator_.get_acked_bytes() + carried_bytes_, carried_bytes_};
+  }
+
   [[nodiscard]] std::vector<ArchiveHealth> get_health(MonotonicTime now) const override {
     std::vector<ArchiveHealth> health;
     for (const ArchiveId node : links_.get_placement().get_nodes()) {
@@ -158,6 +175,7 @@ class Client final : public ArchiveClient {
       return network_.send({Role::kGateway, request.origin},
                            encode_forwarding_message(ForwardFailure{get_key(block.header), request.targets}));
     }
+    carried_bytes_ += media->size();
     block.media = std::move(*media);
     forward_block(now, links_, network_, std::move(request));
   }
@@ -203,6 +221,7 @@ class Client final : public ArchiveClient {
   std::map<RequestId, std::unique_ptr<ClientRequest>> requests_;
   RequestId last_request_ = 0;
   std::uint64_t malformed_message_count_ = 0;
+  std::uint64_t carried_bytes_ = 0;
 };
 
 }  // namespace

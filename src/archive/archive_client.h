@@ -119,6 +119,16 @@ struct HoldResult {
   std::vector<Hold> holds;
 };
 
+// Of the blocks that a gateway stores or passes on.
+struct StoreTraffic {
+  // How long they wait for the network.
+  Duration queue_delay{};
+  // Since boot, counting each block once.
+  std::uint64_t delivered_bytes = 0;
+  // The part that was passed on for peers.
+  std::uint64_t carried_bytes = 0;
+};
+
 // A gateway's side of the archive. The gateway forwards the connection events of all wired nodes and the messages of
 // archive nodes, and calls poll() from its own poll(), after any other call on this object. The Listener's handlers
 // and callbacks run inside handle_message() or poll() only, and may call any method below.
@@ -182,6 +192,7 @@ class ArchiveClient : public Node {
 
   // True once every archive node has reported its epochs. Stays false while one is down, so use it with a timeout.
   [[nodiscard]] virtual bool has_learned_epochs() const = 0;
+  [[nodiscard]] virtual StoreTraffic get_store_traffic(MonotonicTime now) const = 0;
   // Omits retired nodes.
   [[nodiscard]] virtual std::vector<ArchiveHealth> get_health(MonotonicTime now) const = 0;
 };

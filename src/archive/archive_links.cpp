@@ -48,6 +48,7 @@ void ArchiveLinks::handle_message(MonotonicTime now, ArchiveId node, const Archi
     link.pong = *pong;
     link.pong_time = now;
     link.round_trip.add_sample(now, now - pong->ping_time);
+    link.outbound_path.add_sample(now, pong->send_time - pong->ping_time);
   } else if (const auto* report = std::get_if<DiskReport>(&message)) {
     link.disks = report->disks;
   } else if (const auto* end = std::get_if<FetchEnd>(&message)) {

@@ -37,6 +37,8 @@ class ArchiveLinks {
     MonotonicTime pong_time;
     // Of the pings.
     PathEstimator round_trip;
+    // Their way there alone, on two clocks.
+    PathEstimator outbound_path;
     int unanswered_ping_count = 0;
     // Ping intervals for which the link still counts as in use.
     int busy_interval_count = 0;

@@ -178,6 +178,15 @@ Duration Replicator::get_queue_delay(MonotonicTime now, ArchiveId node) const {
   return now - oldest_time;
 }
 
+std::optional<Duration> Replicator::find_delivery_delay(MonotonicTime now) const {
+  for (const auto& [order, entry] : queue_) {
+    if (!entry.has_ack &&
+        std::ranges::count_if(entry.copies, [&](const Copy& copy) { return can_send(copy); }) >= get_quorum_size())
+      return now - entry.arrival_time;
+  }
+  return std::nullopt;
+}
+
 Replicator::Entry* Replicator::find_entry(const BlockKey& key) {
   const auto position = positions_.find(key);
   return position == positions_.end() ? nullptr : &position->second->second;
@@ -255,9 +264,10 @@ void Replicator::handle_ack(MonotonicTime now, ArchiveId node, const StoreAck& a
     }
   }
   Copy* copy = find_copy(ack.key, node);
-  if (copy == nullptr || find_entry(ack.key)->checksum != ack.checksum) return;
-  if (std::exchange(copy->acked_generation, channel.generation) != channel.generation)
-    find_entry(ack.key)->last_ack_time = now;
+  Entry* entry = find_entry(ack.key);
+  if (copy == nullptr || entry->checksum != ack.checksum) return;
+  if (!std::exchange(entry->has_ack, true)) acked_bytes_ += entry->block.media.size();
+  if (std::exchange(copy->acked_generation, channel.generation) != channel.generation) entry->last_ack_time = now;
   finish_if_saved(now, ack.key);
 }
 

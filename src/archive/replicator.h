@@ -33,6 +33,10 @@ class Replicator {
   MonotonicTime poll(MonotonicTime now);
   // The age of the oldest block for `node` that a ping may overtake: one that waits here, or goes through a carrier.
   [[nodiscard]] Duration get_queue_delay(MonotonicTime now, ArchiveId node) const;
+  // The age of the oldest block that has reached none of its archive nodes, although a quorum of them works.
+  [[nodiscard]] std::optional<Duration> find_delivery_delay(MonotonicTime now) const;
+  // The media bytes of the blocks that have reached an archive node.
+  [[nodiscard]] std::uint64_t get_acked_bytes() const { return acked_bytes_; }
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -53,6 +57,7 @@ class Replicator {
     bool has_been_sent = false;
     // A copy was lost on its way, so the others that are not acked may be stuck in the same node.
     bool has_lost_copy = false;
+    bool has_ack = false;
   };
   // In order of arrival.
   using Queue = std::map<std::uint64_t, Entry>;
@@ -128,6 +133,7 @@ class Replicator {
   std::uint64_t dropped_count_ = 0;
   std::uint64_t resent_count_ = 0;
   std::uint64_t sent_bytes_ = 0;
+  std::uint64_t acked_bytes_ = 0;
   std::size_t queue_bytes_ = 0;
   MonotonicTime next_retry_time_ = kDistantPast;
 };

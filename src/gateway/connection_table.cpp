@@ -230,6 +230,7 @@ void ConnectionTable::send_peer_heartbeat(MonotonicTime now, Connection& connect
   connection.heartbeat_time = now + PeerMonitor::kIdleInterval;
   GatewayHealth health = services_.monitor.make_health(now, peer.get_node().index);
   health.save_state = services_.uplink.get_save_state(now);
+  health.is_link_short = services_.hub.is_link_short() || health.save_state != SaveState::kNormal;
   services_.network.send(
       peer.get_node(), encode_peer_message(PeerHeartbeat{
                            now, peer.convert_time(now), std::move(health), std::exchange(connection.unsent_update, {}),
@@ -273,6 +274,34 @@ void ConnectionTable::expire_connection(MonotonicTime now, NodeId node) {
   close_connection(now, node);
   services_.network.disconnect(node);
   if (node.role == Role::kGateway && node.index > self_) services_.network.connect(node);
+}
+
+void ConnectionTable::flush_queues(MonotonicTime now) {
+  for (auto& [node, connection] : get_connections(Role::kGateway)) connection.subscriber.flush(now);
+  auto entry = connections_.upper_bound(last_flushed_node_);
+  for (std::size_t count = 0; count < connections_.size() && services_.budget.has_tokens(); ++count, ++entry) {
+    if (entry == connections_.end()) entry = connections_.begin();
+    last_flushed_node_ = entry->first;
+    if (entry->second.subscriber.has_queue()) entry->second.subscriber.flush(now);
+  }
+}
+
+Duration ConnectionTable::compute_viewer_queue_delay(MonotonicTime now) const {
+  std::vector<std::pair<Duration, std::uint64_t>> delays;
+  std::uint64_t total_bytes = 0;
+  for (const auto& [node, connection] : connections_) {
+    if (node.role != Role::kViewer || connection.subscriber.get_recent_bytes() == 0) continue;
+    total_bytes +=
+        delays.emplace_back(connection.subscriber.get_queue_delay(now), connection.subscriber.get_recent_bytes())
+            .second;
+  }
+  std::ranges::sort(delays, std::greater());
+  std::uint64_t slower_bytes = 0;
+  for (std::size_t index = 0; index < delays.size(); ++index) {
+    slower_bytes += delays[index].second;
+    if (index > 0 && 5 * slower_bytes >= total_bytes) return delays[index].first;
+  }
+  return {};
 }
 
 int ConnectionTable::count_viewers() const {

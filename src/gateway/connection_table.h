@@ -25,6 +25,7 @@ class ConnectionTable {
     StreamHub& hub;
     MajorityClock& clock;
     UplinkMonitor& uplink;
+    ViewerBudget& budget;
   };
 
   ConnectionTable(GatewayId self, const Services& services) : self_(self), services_(services) {}
@@ -45,6 +46,12 @@ class ConnectionTable {
   // Expires queued blocks, and closes the connections that have stopped answering or reading.
   void expire_connections(MonotonicTime now);
 
+  // Sends what has waited for the ViewerBudget, to the connections in turn.
+  void flush_queues(MonotonicTime now);
+
+  // As in ViewerOffload::Sample. One slow viewer alone does not count.
+  [[nodiscard]] Duration compute_viewer_queue_delay(MonotonicTime now) const;
+  [[nodiscard]] std::uint64_t get_acked_bytes() const { return counters_.acked_bytes; }
   [[nodiscard]] int count_viewers() const;
   void visit_metrics(const MetricVisitor& visitor) const;
 
@@ -55,7 +62,8 @@ class ConnectionTable {
   };
   struct Connection {
     Connection(MonotonicTime now, NodeId node, const Services& services, SubscriberCounters& counters)
-        : subscriber(now, node, services.network, counters), archive_proxy(services.archive, subscriber) {}
+        : subscriber(now, node, services.network, counters, services.budget),
+          archive_proxy(services.archive, subscriber) {}
 
     Subscriber subscriber;
     ArchiveProxy archive_proxy;
@@ -98,6 +106,8 @@ class ConnectionTable {
   std::uint64_t timeout_count_ = 0;
   std::uint64_t peer_block_count_ = 0;
   std::map<NodeId, Connection> connections_;
+  // Where flush_queues() ended.
+  NodeId last_flushed_node_;
 };
 
 }  // namespace ridgeline

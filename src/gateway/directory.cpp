@@ -101,8 +101,8 @@ void Directory::check_forwarding(MonotonicTime now, CameraId id, bool is_subscri
   const SourceState* verdict = is_subscribed ? find_remote_verdict(camera) : nullptr;
   // A slow link also interrupts the peer's reports.
   if (is_subscribed && verdict == nullptr && camera.record.find_gateway() != self_) return;
-  const bool is_withheld = verdict != nullptr && !verdict->stall_cause &&
-                           verdict->last_block.sequence == SourceState::kWhole && camera.record.picture &&
+  const bool is_withheld = verdict != nullptr && !verdict->stall_cause && verdict->chain_state == ChainState::kWhole &&
+                           camera.record.picture &&
                            camera.record.picture->block > camera.chains.main.get_last_live_block();
   camera.withheld_since = is_withheld ? std::min(camera.withheld_since, now) : kNever;
 }
@@ -143,7 +143,7 @@ void Directory::merge_update(GatewayId peer, const DirectoryUpdate& update, Dura
     if (report.source && report.source->is_primary) {
       camera.is_watched = report.has_demand;
       if (!report.source->stall_cause)
-        camera.was_undecodable_at_peer = report.source->last_block.sequence != SourceState::kWhole;
+        camera.was_undecodable_at_peer = report.source->chain_state != ChainState::kWhole;
     } else if (report.source) {
       camera.chains.main.add_block(kDistantPast, report.source->last_block, /*is_keyframe=*/true);
       if (report.picture && report.picture->gateway == peer && report.source->last_block != BlockId{})
@@ -183,8 +183,9 @@ SourceState Directory::compute_state(MonotonicTime now, const Camera& camera, co
   if (!record.picture) return state;
   state.last_block = record.picture->block;
   if (state.stall_cause) return state;
-  state.last_block.sequence = camera.chains.main.has_gap() ? SourceState::kWaiting : SourceState::kWhole;
-  if (is_undecodable(now, record.picture->camera)) state.last_block.sequence = SourceState::kBroken;
+  state.last_block.sequence = 0;
+  if (camera.chains.main.has_gap()) state.chain_state = ChainState::kWaiting;
+  if (is_undecodable(now, record.picture->camera)) state.chain_state = ChainState::kBroken;
   return state;
 }
 
@@ -195,6 +196,7 @@ std::vector<DirectoryUpdate> Directory::take_updates(MonotonicTime now, const Li
     Camera& camera = cameras_[id];
     std::optional<SourceState> state = compute_state(now, camera, source);
     state->is_popular = listener.is_popular(id);
+    state->server = listener.find_local_server(id);
     camera.remember_cause(state->stall_cause);
     const bool is_refresh_due = state->is_primary && now - source.report_time >= refresh_interval;
     if (!state->is_primary && now - source.input_time > kSourceTimeout) state.reset();
@@ -234,6 +236,11 @@ std::vector<GatewayId> Directory::list_peer_sources(CameraId camera) const {
 bool Directory::is_popular(CameraId camera) const {
   return std::ranges::any_of(find_camera(camera).peer_sources,
                              [](const auto& entry) { return entry.second.is_popular; });
+}
+
+std::optional<GatewayId> Directory::find_remote_server(CameraId camera) const {
+  const SourceState* verdict = find_remote_verdict(find_camera(camera));
+  return verdict != nullptr ? verdict->server : std::nullopt;
 }
 
 const SourceState* Directory::find_remote_verdict(const Camera& camera) const {
@@ -290,7 +297,7 @@ std::optional<bool> Directory::find_pin(CameraId camera) const {
 
 bool Directory::is_undecodable(MonotonicTime now, CameraId id) const {
   const Camera& camera = find_camera(id);
-  if (const SourceState* verdict = find_remote_verdict(camera)) return verdict->is_undecodable();
+  if (const SourceState* verdict = find_remote_verdict(camera)) return verdict->chain_state == ChainState::kBroken;
   return is_local_source(id) && camera.chains.main.get_break_duration(now) > kMaxBreakDuration;
 }
 

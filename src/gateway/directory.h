@@ -22,6 +22,8 @@ class Directory {
     // Whether a viewer of this gateway, or of a peer that subscribes here, counts as demand for `camera`.
     [[nodiscard]] virtual bool has_demand(CameraId camera) const = 0;
     [[nodiscard]] virtual bool is_popular(CameraId camera) const = 0;
+    // As in SourceState.
+    [[nodiscard]] virtual std::optional<GatewayId> find_local_server(CameraId camera) const = 0;
   };
 
   Directory(GatewayId self, const PeerMonitor& monitor) : self_(self), monitor_(monitor) {}
@@ -59,6 +61,8 @@ class Directory {
   [[nodiscard]] std::vector<GatewayId> list_peer_sources(CameraId camera) const;
   // Whether a peer that is a source says so.
   [[nodiscard]] bool is_popular(CameraId camera) const;
+  // SourceState::server of the peer that decodes the camera.
+  [[nodiscard]] std::optional<GatewayId> find_remote_server(CameraId camera) const;
   [[nodiscard]] bool is_local_source(CameraId camera) const { return local_sources_.contains(camera); }
   [[nodiscard]] const CameraRecord& get_record(CameraId camera) const { return find_camera(camera).record; }
   // Empty while the camera's main stream arrives at some gateway.

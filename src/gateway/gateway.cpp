@@ -12,6 +12,7 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kViewerTickInterval = 100ms;
+constexpr Duration kBudgetFlushInterval = 5ms;
 // Live video starts after this long even if a peer or an archive node has not reported its epochs.
 constexpr Duration kEpochTimeout = 1s;
 // One camera that reports an epoch further ahead of the time must not raise those of all others.
@@ -43,9 +44,11 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                                     {.archive_count = config.archive_count, .placement = config.placement}, *this)),
         monitor(context, config.mesh.position, config.has_radio, config.gateway_count, config.archive_count,
                 config.retired_nodes, *receiver),
+        uplink(context),
+        budget(context),
         directory(context.id.index, monitor),
         hub(context, config.gateway_count, directory, monitor, *receiver),
-        connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock, uplink}),
+        connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock, uplink, budget}),
         steering(context.id.index, context.boot_id, config.gateway_count,
                  {std::bind_front(&CameraReceiver::send_steering_command, receiver.get()),
                   [this](GatewayId peer, Message message) {
@@ -73,18 +76,18 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       update_clock(now, archives, /*can_save=*/std::ssize(writable_nodes) >= placement_.get_quorum_size());
       // Cameras take the time of a gateway that has a quorum as final.
       update_quorums(clock.is_disputed() ? std::set<archive::ArchiveId>{} : writable_nodes);
-      uplink.poll(now, monitor.list_working_peers(now), monitor.is_interrupted(now));
-      monitor.set_uplink_too_slow(uplink.is_too_slow());
-      monitor.set_peer_count_without_quorum(uplink.count_peers_without_quorum(now));
+      update_uplink(now);
       hub.poll(now);
     }
+    budget.refill_tokens(now);
+    if (budget.is_limiting()) connections.flush_queues(now);
     connections.send_acks(now);
     const MonotonicTime steering_deadline = steering.poll(now);
     const MonotonicTime receiver_deadline = receiver->poll(now);
     if (directory.has_new_camera()) connections.send_peer_heartbeats(now, /*is_urgent=*/true);
     // The receiver may store blocks, so the archive client comes after it.
-    return std::min(
-        {steering_deadline, receiver_deadline, archive->poll(now), next_peer_tick_time_, next_viewer_tick_time_});
+    return std::min({steering_deadline, receiver_deadline, archive->poll(now), next_peer_tick_time_,
+                     next_viewer_tick_time_, budget.is_limiting() ? now + kBudgetFlushInterval : kNever});
   }
 
   void visit_metrics(const MetricVisitor& visitor) const {
@@ -93,6 +96,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     connections.visit_metrics(visitor);
     visitor("peer_tunnels", router.count_tunnels());
     visitor("peers_monitored", monitor.count_monitored_peers());
+    visitor("uplink_viewers_limited", budget.is_limiting() ? 1 : 0);
+    visitor("uplink_surcharge_meters", uplink.get_pricer().get_surcharge_m());
     hub.visit_metrics(visitor);
     clock.visit_metrics(visitor);
   }
@@ -110,6 +115,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   std::unique_ptr<ArchiveClient> archive;
   PeerMonitor monitor;
   UplinkMonitor uplink;
+  ViewerBudget budget;
   Directory directory;
   StreamHub hub;
   ConnectionTable connections;
@@ -158,7 +164,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
     if (capture_time) release_block(now, block, *capture_time);
     if (block.header.stream != StreamKind::kMain) return;
-    uplink.record_store(now, block.header.camera, block.header.id);
+    live_bytes_ += capture_time ? block.media.size() : 0;
+    uplink.record_store(now, block, /*is_live=*/capture_time.has_value());
     archive->store_block(now, block);
   }
 
@@ -237,6 +244,23 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     return hub.find_live_media(header);
   }
 
+  // The remedies for a slow wired link, from the cheapest: viewers move, live video yields to saving, cameras move.
+  void update_uplink(MonotonicTime now) {
+    if (now >= next_offload_time_) {
+      next_offload_time_ = now + ViewerOffload::kInterval;
+      hub.update_offload(now, monitor.is_interrupted(now) ? 0us : connections.compute_viewer_queue_delay(now));
+    }
+    const StoreTraffic traffic = archive->get_store_traffic(now);
+    budget.poll(now, {monitor.is_interrupted(now) ? 0us : traffic.queue_delay, live_bytes_ + traffic.carried_bytes,
+                      traffic.delivered_bytes, connections.get_acked_bytes()});
+    uplink.set_shedding_viewers(budget.is_making_room());
+    uplink.poll(now, traffic.delivered_bytes, monitor.list_working_peers(now), monitor.is_interrupted(now));
+    receiver->set_uplink_capacity(now, uplink.get_pricer().get_capacity());
+    receiver->set_uplink_surcharge_m(now, uplink.get_pricer().get_surcharge_m());
+    monitor.set_uplink_too_slow(uplink.is_too_slow());
+    monitor.set_peer_count_without_quorum(uplink.count_peers_without_quorum(now));
+  }
+
   void update_clock(MonotonicTime now, const std::vector<ArchiveHealth>& archives, bool can_save) {
     for (const ArchiveHealth& health : archives) {
       if (health.utc) clock.add_vote(health.node, now, *health.utc, health.utc_uncertainty);
@@ -283,9 +307,12 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   std::uint32_t gateway_count_;
   // Those whose archive query is in progress.
   std::set<CameraId> querying_cameras_;
+  // Of the live blocks that were stored.
+  std::uint64_t live_bytes_ = 0;
   bool has_dialed_ = false;
   MonotonicTime next_peer_tick_time_ = kDistantPast;
   MonotonicTime next_viewer_tick_time_ = kDistantPast;
+  MonotonicTime next_offload_time_ = kDistantPast;
 };
 
 Gateway::Gateway(const NodeContext& context, const GatewayConfig& config, const CameraReceiverFactory& make_receiver)

@@ -6,6 +6,8 @@ namespace ridgeline {
 
 template <>
 inline constexpr SaveState kLastEnumValue<SaveState> = SaveState::kTooSlow;
+template <>
+inline constexpr ChainState kLastEnumValue<ChainState> = ChainState::kWaiting;
 
 namespace {
 

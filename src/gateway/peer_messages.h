@@ -32,22 +32,25 @@ struct StatusReport {
   CameraStatus status;
 };
 
+// Whether a stream's newest block can be decoded. kWaiting: one before it is missing, but may only have been overtaken.
+enum class ChainState : std::uint8_t { kWhole, kBroken, kWaiting };
+
 // What a source of a camera reports whenever it changes.
 struct SourceState {
-  // Whether the newest block can be decoded. kWaiting: a block before it is missing, but may only have been overtaken.
-  enum ChainState : std::uint8_t { kWhole, kBroken, kWaiting };
-
   // The camera sends its main stream here, so `stall_cause` is set.
   bool is_primary = false;
   bool has_substream_video = false;
   std::optional<GapCause> stall_cause;
-  // The newest block. Unless the camera is stalled, only its epoch, with a ChainState as its sequence.
+  // The newest block. Unless the camera is stalled, only its epoch, so that the state does not change with each block.
   // Unless `is_primary`, the last decodable block while media still arrives here, and otherwise zero.
   BlockId last_block;
   // So many peers subscribe that they must share relaying gateways.
   bool is_popular = false;
+  // Only if `is_primary` and the camera is not stalled.
+  ChainState chain_state = ChainState::kWhole;
+  // The peer to which the source has sent the camera's viewers; see ViewerOffload.
+  std::optional<GatewayId> server;
 
-  [[nodiscard]] bool is_undecodable() const { return !stall_cause && last_block.sequence == kBroken; }
   bool operator==(const SourceState&) const = default;
 };
 
@@ -94,6 +97,8 @@ struct GatewayHealth {
   // The sender needs a heartbeat every PeerMonitor::kInterval.
   bool is_monitoring = false;
   SaveState save_state = SaveState::kNormal;
+  // It can take no viewers from a peer.
+  bool is_link_short = false;
   Position position;
   // The peers whose heartbeats are overdue at the sender.
   std::vector<GatewayId> suspects;

@@ -1,5 +1,7 @@
 #include "gateway/peer_monitor.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "archive/archive_links.h"
@@ -44,11 +46,13 @@ PeerMonitor::PeerMonitor(const NodeContext& context, Position position, bool has
       position_(position),
       has_radio_(has_radio),
       get_node_info_(context.get_node_info),
+      log_warning_(context.log_warning),
       boot_time_(context.boot_time),
       receiver_(receiver),
       peers_(gateway_count),
       archive_input_times_(archive_count, kDistantPast),
-      retired_nodes_(std::move(retired_nodes)) {
+      retired_nodes_(std::move(retired_nodes)),
+      pauses_(kPauseThreshold) {
   if (!has_radio) viewer_gateways_.insert(self_);
 }
 
@@ -107,8 +111,8 @@ void PeerMonitor::update_monitoring(MonotonicTime now) {
 void PeerMonitor::record_disconnection(GatewayId gateway) { peers_[gateway].is_connected = false; }
 
 void PeerMonitor::detect_pause(MonotonicTime now) {
-  const MonotonicTime previous_time = std::exchange(last_poll_time_, now);
-  if (now - previous_time <= kPauseThreshold) return;
+  const MonotonicTime previous_time = pauses_.get_poll_time();
+  if (pauses_.poll(now) == Duration::zero()) return;
   if (previous_time != kDistantPast) pause_start_time_ = previous_time;
   grace_end_time_ = now + kGracePeriod;
   peers_[self_].outage_time = now;
@@ -179,6 +183,13 @@ void PeerMonitor::update_isolation(MonotonicTime now) {
   if (is_offline_) isolation = Isolation::kOffline;
   if (isolation == isolation_ || (!viewer_heartbeat_.is_isolated && is_in_grace_period(now) && !is_refused)) return;
   isolation_ = isolation;
+  const char* cause = "it reaches neither most gateways nor most archive nodes";
+  if (is_uplink_too_slow_) cause = "its wired link carries under half of its cameras";
+  if (is_refused) cause = "a peer's configuration lacks it";
+  if (isolation == Isolation::kNoArchive) cause = "it lacks an archive quorum that a peer may have";
+  if (is_offline_) cause = "it hears no wired node";
+  log_warning_(isolation == Isolation::kNone ? "this gateway is no longer avoided"
+                                             : fmt::format("cameras now avoid this gateway: {}", cause));
   viewer_heartbeat_.is_isolated = isolation >= Isolation::kMinority;
   receiver_.set_isolation(now, isolation);
 }
@@ -186,13 +197,15 @@ void PeerMonitor::update_isolation(MonotonicTime now) {
 void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
   Peer& peer = peers_[gateway];
   const bool is_reachable = peer.is_reachable(now);
-  if (is_reachable) peer.is_unreachable = false;
+  if (is_reachable && std::exchange(peer.is_unreachable, false))
+    log_warning_(fmt::format("gateway:{} is reachable again", gateway));
   if (is_reachable && (peer.health.is_radio_working || !peer.health.has_radio)) {
     peer.is_retracted = false;
     return;
   }
   if (is_in_grace_period(now)) return;
-  peer.is_unreachable = !is_reachable;
+  if (!is_reachable && !std::exchange(peer.is_unreachable, true))
+    log_warning_(fmt::format("gateway:{} is unreachable", gateway));
   const bool has_evidence =
       is_reachable || !peer.is_connected || last_input_time_ - peer.get_silence_start() >= kWitnessMargin;
   if (peer.is_retracted || !has_evidence || is_offline_) return;
@@ -224,8 +237,8 @@ std::optional<GatewayId> PeerMonitor::find_distributor(CameraId camera, std::opt
   for (const GatewayId gateway : viewer_gateways_) {
     const Peer& peer = peers_[gateway];
     if (gateway == self_) {
-      gateways.push_back(
-          {self_, position_, is_cut_off(viewer_heartbeat_.is_isolated, list_reported_suspects(last_poll_time_))});
+      gateways.push_back({self_, position_,
+                          is_cut_off(viewer_heartbeat_.is_isolated, list_reported_suspects(pauses_.get_poll_time()))});
     } else if (peer.is_connected && !peer.is_unreachable) {
       gateways.push_back({gateway, peer.health.position, is_cut_off(peer.health.is_isolated, peer.health.suspects)});
     }

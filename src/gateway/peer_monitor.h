@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/path_estimator.h"
+#include "core/pause_detector.h"
 #include "gateway/distribution.h"
 #include "gateway/peer_messages.h"
 #include "gateway/snapshots.h"
@@ -122,6 +123,7 @@ class PeerMonitor {
   Position position_;
   bool has_radio_;
   std::function<NodeInfo()> get_node_info_;
+  std::function<void(std::string_view)> log_warning_;
   MonotonicTime boot_time_;
   CameraReceiver& receiver_;
   // By gateway ID. The entry of this gateway has only `outage_time`.
@@ -133,7 +135,7 @@ class PeerMonitor {
   // By archive ID.
   std::vector<MonotonicTime> archive_input_times_;
   std::set<NodeId> retired_nodes_;
-  MonotonicTime last_poll_time_ = kDistantPast;
+  PauseDetector pauses_;
   MonotonicTime pause_start_time_ = kNever;
   MonotonicTime last_input_time_ = kDistantPast;
   MonotonicTime grace_end_time_ = kNever;

@@ -72,8 +72,10 @@ void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subsc
     if (camera.location) subscriber.send_location(request.camera, *camera.location);
     notify_viewers(now, request.camera, camera);
   }
-  // A gateway that takes over a camera from a peer must not fetch again what that peer has had from the source.
-  if (!camera.upstream && kind == Subscriber::Kind::kRelayedPeer && !monitor_.has_radio()) {
+  // A gateway that takes over a camera or its viewers must not fetch again what they have had from the source.
+  const bool is_takeover = subscriber.is_peer() ? kind == Subscriber::Kind::kRelayedPeer && !monitor_.has_radio()
+                                                : directory_.find_remote_server(request.camera) == self_;
+  if (!camera.upstream && is_takeover) {
     camera.upstream = {.camera = request.camera,
                        .id = ++last_upstream_id_,
                        .first_blocks = {request.positions.main.block, request.positions.substream.block}};
@@ -279,11 +281,28 @@ void StreamHub::update_watched(MonotonicTime now, CameraId id) {
       now, id, entry != cameras_.end() && std::ranges::any_of(entry->second.kinds, requests_substream));
 }
 
-std::optional<GatewayId> StreamHub::choose_location(CameraId camera) const {
+std::optional<GatewayId> StreamHub::choose_location(MonotonicTime now, CameraId camera) const {
   if (!monitor_.has_radio()) return std::nullopt;
   const std::optional<GatewayId> source = directory_.get_record(camera).find_gateway();
-  const std::optional<GatewayId> distributor = monitor_.find_distributor(camera, source);
-  return distributor ? distributor : source;
+  if (const auto distributor = monitor_.find_distributor(camera, source)) return distributor;
+  const auto server = source == self_ ? offload_.find_ready_server(now, camera) : directory_.find_remote_server(camera);
+  return server ? server : source;
+}
+
+void StreamHub::update_offload(MonotonicTime now, Duration queue_delay) {
+  ViewerOffload::Sample sample{queue_delay};
+  for (const auto& [id, camera] : cameras_) {
+    if (directory_.get_record(id).find_gateway() != self_) continue;
+    int& count = sample.viewer_counts[id];
+    for (const SubscriptionKind& kind : camera.kinds) count += kind.is_peer ? 0 : kind.count;
+  }
+  for (const GatewayId peer : monitor_.list_working_peers(now)) {
+    const GatewayHealth& health = monitor_.get_health(peer);
+    if (monitor_.has_failed(peer) || health.is_isolated) continue;
+    sample.working_peers.push_back(peer);
+    if (!health.is_link_short) sample.spare_peers.emplace_back(peer, health.queue_delay);
+  }
+  offload_.poll(now, sample);
 }
 
 void StreamHub::notify_viewers(MonotonicTime now, CameraId id, Camera& camera, std::optional<GatewayId> suggestion) {
@@ -292,12 +311,16 @@ void StreamHub::notify_viewers(MonotonicTime now, CameraId id, Camera& camera, s
   // A viewer may reach a peer that this gateway does not, and only it can tell a partition from a failure.
   const bool may_be_elsewhere = (cause == GapCause::kNoRoute || cause == GapCause::kGatewayFailover) &&
                                 !monitor_.get_viewer_heartbeat().unreachable_gateways.empty();
-  const std::optional<GatewayId> location = may_be_elsewhere ? std::nullopt : choose_location(id);
+  const std::optional<GatewayId> location = may_be_elsewhere ? std::nullopt : choose_location(now, id);
   const bool has_moved = std::exchange(camera.location, location) != location && location;
   if (!cause && !has_moved) return;
   for (Subscriber* subscriber : camera.subscribers) {
     if (subscriber->is_peer()) continue;
-    if (has_moved) subscriber->send_location(id, *location);
+    if (has_moved && location == offload_.find_server(id)) {
+      subscriber->offer_location(now, id, *location);
+    } else if (has_moved) {
+      subscriber->send_location(id, *location);
+    }
     if (cause) subscriber->offer_stall(now, id, *cause);
     if (may_be_elsewhere && suggestion) subscriber->send_location(id, *suggestion);
   }
@@ -379,6 +402,7 @@ int StreamHub::count_viewers(CameraId camera) const {
 
 void StreamHub::visit_metrics(const MetricVisitor& visitor) const {
   visitor("blocks_released_total", static_cast<double>(released_count_));
+  visitor("uplink_offloaded_cameras", static_cast<double>(offload_.count_cameras()));
   visitor("blocks_late_total", static_cast<double>(late_count_));
   visitor("blocks_overtaken_total", static_cast<double>(overtaken_count_));
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "gateway/upstream.h"
+#include "gateway/viewer_offload.h"
 
 namespace ridgeline {
 
@@ -17,7 +18,8 @@ class StreamHub final : public Directory::Listener {
         directory_(directory),
         monitor_(monitor),
         receiver_(receiver),
-        router_(self_, gateway_count, directory, monitor) {}
+        router_(self_, gateway_count, directory, monitor),
+        offload_(context) {}
 
   // `subscriber` must stay valid until remove_subscriber().
   void add_peer(Subscriber& peer) { router_.add_peer(peer); }
@@ -40,6 +42,13 @@ class StreamHub final : public Directory::Listener {
   // Sends stall notices and locations, and discards what is too old to be of use.
   void poll(MonotonicTime now);
 
+  // Call every ViewerOffload::kInterval. `queue_delay` is as in ViewerOffload::Sample.
+  void update_offload(MonotonicTime now, Duration queue_delay);
+
+  [[nodiscard]] bool is_link_short() const { return offload_.is_link_short(); }
+  [[nodiscard]] std::optional<GatewayId> find_local_server(CameraId camera) const override {
+    return offload_.find_server(camera);
+  }
   [[nodiscard]] bool has_demand(CameraId camera) const override;
   [[nodiscard]] bool is_popular(CameraId camera) const override;
   // The subscriptions of this gateway's own viewers that count as demand.
@@ -75,7 +84,7 @@ class StreamHub final : public Directory::Listener {
   void add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame);
   static void replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer, Duration lookback);
   // Where the viewers of `camera` should subscribe. Empty if they should stay.
-  [[nodiscard]] std::optional<GatewayId> choose_location(CameraId camera) const;
+  [[nodiscard]] std::optional<GatewayId> choose_location(MonotonicTime now, CameraId camera) const;
   // `suggestion` is where viewers should look for a camera that may have moved to an unreachable peer.
   void notify_viewers(MonotonicTime now, CameraId id, Camera& camera, std::optional<GatewayId> suggestion = {});
   [[nodiscard]] std::optional<GatewayId> take_suggestion(MonotonicTime now);
@@ -90,6 +99,7 @@ class StreamHub final : public Directory::Listener {
   const PeerMonitor& monitor_;
   CameraReceiver& receiver_;
   UpstreamRouter router_;
+  ViewerOffload offload_;
   std::map<CameraId, Camera> cameras_;
   SubscriptionId last_upstream_id_ = 0;
   MonotonicTime next_suggestion_time_ = kDistantPast;

@@ -33,8 +33,9 @@ bool is_next_sent_block(BlockId next_block, const BlockHeader& header) {
 
 }  // namespace
 
-Subscriber::Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, SubscriberCounters& counters)
-    : node_(node), network_(network), counters_(counters), last_heartbeat_time_(now) {}
+Subscriber::Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, SubscriberCounters& counters,
+                       ViewerBudget& budget)
+    : node_(node), network_(network), counters_(counters), budget_(budget), last_heartbeat_time_(now) {}
 
 bool Subscriber::handle_heartbeat(MonotonicTime now, const ClientHeartbeat& heartbeat) {
   if (heartbeat.received_bytes < acked_bytes_ || heartbeat.received_bytes > sent_bytes_) return false;
@@ -52,6 +53,7 @@ bool Subscriber::handle_heartbeat(MonotonicTime now, const ClientHeartbeat& hear
     ack_history_.push_back({now, acked_bytes_});
   }
   while (now - ack_history_.front().time > kWindowInterval) ack_history_.pop_front();
+  counters_.acked_bytes += heartbeat.received_bytes - acked_bytes_;
   acked_bytes_ = heartbeat.received_bytes;
   flush(now);
   return true;
@@ -176,6 +178,11 @@ void Subscriber::offer_stall(MonotonicTime now, CameraId camera, GapCause cause)
   flush(now);
 }
 
+void Subscriber::offer_location(MonotonicTime now, CameraId camera, GatewayId gateway) {
+  queue_.push_back({now, camera, subscriptions_.at(camera).id, Location{gateway}});
+  flush(now);
+}
+
 void Subscriber::send_location(CameraId camera, GatewayId gateway) {
   const Subscription& subscription = subscriptions_.at(camera);
   if (subscription.kind == Kind::kStreams) send(CameraLocation{camera, subscription.id, gateway});
@@ -192,25 +199,30 @@ void Subscriber::flush(MonotonicTime now) {
   flush_queue(now, first_picture_queue_);
   flush_queue(now, queue_);
   // A slow line cannot catch up after a burst.
-  const bool has_backlog = !queue_.empty() || !first_picture_queue_.empty() || now - expiry_time_ < kExpiryMemory ||
-                           window_floor_.is_line_slow();
+  const bool has_backlog = has_queue() || now - expiry_time_ < kExpiryMemory || window_floor_.is_line_slow();
   backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, now) : kNever;
 }
 
 void Subscriber::send(Message encoded) {
   sent_bytes_ += encoded.body.size();
   counters_.sent_bytes += encoded.body.size();
+  budget_.spend_tokens(encoded.body.size());
   network_.send(node_, std::move(encoded));
 }
 
 MonotonicTime Subscriber::convert_time(MonotonicTime time) const { return *clock_.compute_earliest_local_time(time); }
 
 std::uint64_t Subscriber::get_window_bytes() const {
-  return std::max({window_floor_.get_size_bytes(), round_trip_window_.get_size_bytes(),
-                   has_clock() ? acked_bytes_ - ack_history_.front().acked_bytes : 0});
+  return std::max({window_floor_.get_size_bytes(), round_trip_window_.get_size_bytes(), get_recent_bytes()});
 }
 
-bool Subscriber::is_window_open() const { return sent_bytes_ - acked_bytes_ < get_window_bytes(); }
+Duration Subscriber::get_queue_delay(MonotonicTime now) const {
+  return window_floor_.get_queue_delay(now) + (queue_.empty() ? Duration::zero() : now - queue_.front().enqueue_time);
+}
+
+bool Subscriber::is_window_open() const {
+  return sent_bytes_ - acked_bytes_ < get_window_bytes() && budget_.has_tokens(is_peer());
+}
 
 bool Subscriber::has_expired(MonotonicTime now, const QueueEntry& entry) const {
   // A block must not expire before the first picture that precedes it.
@@ -236,6 +248,8 @@ void Subscriber::dispatch_entry(MonotonicTime now, QueueEntry& entry, bool is_ex
   Subscription& subscription = found->second;
   if (const auto* cause = std::get_if<GapCause>(&entry.content)) {
     send(StallNotice{entry.camera, entry.subscription, *cause});
+  } else if (const auto* location = std::get_if<Location>(&entry.content)) {
+    send_location(entry.camera, location->gateway);
   } else if (auto* live = std::get_if<LiveBlock>(&entry.content)) {
     dispatch_block(now, subscription, *live, is_expired);
   } else if (auto* frame = std::get_if<LiveFrame>(&entry.content); frame != nullptr && !is_expired) {

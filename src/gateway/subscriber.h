@@ -6,6 +6,7 @@
 #include "core/clock_bound.h"
 #include "gateway/round_trip_window.h"
 #include "gateway/stream_buffer.h"
+#include "gateway/viewer_budget.h"
 #include "gateway/window_floor.h"
 #include "wire/viewer_messages.h"
 
@@ -15,6 +16,7 @@ struct SubscriberCounters {
   std::uint64_t sent_block_count = 0;
   std::uint64_t sent_frame_count = 0;
   std::uint64_t sent_bytes = 0;
+  std::uint64_t acked_bytes = 0;
   // Not sent because the subscriber read too slowly.
   std::uint64_t skipped_block_count = 0;
 };
@@ -59,7 +61,7 @@ class Subscriber {
     MonotonicTime substream_time = kDistantPast;
   };
 
-  Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, SubscriberCounters& counters);
+  Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, SubscriberCounters& counters, ViewerBudget& budget);
 
   // Returns false if `heartbeat` acks more than was sent, or less than before.
   [[nodiscard]] bool handle_heartbeat(MonotonicTime now, const ClientHeartbeat& heartbeat);
@@ -84,6 +86,8 @@ class Subscriber {
   [[nodiscard]] bool has_sent_block(const BlockHeader& header) const;
   // Ignores a cause that the subscriber has been told.
   void offer_stall(MonotonicTime now, CameraId camera, GapCause cause);
+  // Behind the queued video, so that all viewers leave at the same block.
+  void offer_location(MonotonicTime now, CameraId camera, GatewayId gateway);
   void send_location(CameraId camera, GatewayId gateway);
   // Sends what the window allows, and drops the blocks that have waited too long.
   void flush(MonotonicTime now);
@@ -101,6 +105,13 @@ class Subscriber {
   [[nodiscard]] MonotonicTime get_last_heartbeat_time() const { return last_heartbeat_time_; }
   // How many unacked bytes the connection may have.
   [[nodiscard]] std::uint64_t get_window_bytes() const;
+  // How long video waits here and on the path.
+  [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const;
+  // In the last fraction of a second.
+  [[nodiscard]] std::uint64_t get_recent_bytes() const {
+    return has_clock() ? acked_bytes_ - ack_history_.front().acked_bytes : 0;
+  }
+  [[nodiscard]] bool has_queue() const { return !queue_.empty() || !first_picture_queue_.empty(); }
   // Whether the first heartbeat has arrived.
   [[nodiscard]] bool has_clock() const { return !ack_history_.empty(); }
   // Returns a time on the subscriber's clock that is not later than `time`. Requires has_clock().
@@ -110,11 +121,14 @@ class Subscriber {
   struct RecoveredBlock {
     LiveBlock live;
   };
+  struct Location {
+    GatewayId gateway = 0;
+  };
   struct QueueEntry {
     MonotonicTime enqueue_time;
     CameraId camera = 0;
     SubscriptionId subscription = 0;
-    std::variant<LiveBlock, RecoveredBlock, LiveFrame, GapCause> content;
+    std::variant<LiveBlock, RecoveredBlock, LiveFrame, GapCause, Location> content;
     bool expires_early = false;
   };
   struct AckSample {
@@ -137,6 +151,7 @@ class Subscriber {
   NodeId node_;
   WiredNetwork& network_;
   SubscriberCounters& counters_;
+  ViewerBudget& budget_;
   // Here the subscriber's clock is the "local" one.
   ClockBound clock_;
   // Exceeds the error of clock_, which is the delay of the fastest heartbeat.

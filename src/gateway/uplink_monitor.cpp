@@ -27,9 +27,10 @@ constexpr Duration kMinCutOffDuration = 2s;
 constexpr Duration kDelayedHeartbeatAge = 3s;
 // It recovers after kMaxReportInterval below this age, since even a slow link passes a new connection's first messages.
 constexpr Duration kTimelyHeartbeatAge = 1s;
-constexpr Duration kMinHoldDuration = 30s;
-constexpr Duration kMaxHoldDuration = 8min;
-constexpr int kHoldGrowthFactor = 4;
+// A link that saves more of its live video is left to UplinkPricer.
+constexpr double kMinSavedShare = 0.5;
+// More than a burst of keyframes adds.
+constexpr Duration kSaturatedGrowth = 300ms;
 // The evidence takes seconds, which would freeze the cameras at each retry. So for this long after a hold-down, a
 // block that has waited for kMaxRetryLatency without an interruption is enough.
 constexpr Duration kRetryDuration = 30s;
@@ -44,7 +45,7 @@ constexpr std::size_t kMaxBlockCount = 4096;
 }  // namespace
 
 bool UplinkMonitor::Slowdown::is_severe() const {
-  return (latency_growth >= kSevereLatencyGrowth && latency_growth - largest_step >= kMinGradualGrowth) ||
+  return (latency_growth >= kSevereLatencyGrowth && get_gradual_growth() >= kMinGradualGrowth) ||
          stall_duration >= kSevereStallDuration;
 }
 
@@ -57,12 +58,14 @@ std::deque<UplinkMonitor::StoredBlock>::iterator UplinkMonitor::find_block(Camer
                               [&](const StoredBlock& stored) { return stored.camera == camera && stored.id == block; });
 }
 
-void UplinkMonitor::record_store(MonotonicTime now, CameraId camera, BlockId block) {
+void UplinkMonitor::record_store(MonotonicTime now, const Block& block, bool is_live) {
+  const BlockHeader& header = block.header;
+  if (is_live) pricer_.record_live_block(block.media.size());
   if (!has_backlog(now)) unsaved_blocks_.clear();
   // A block that is backfilled while it waits is saved only once.
-  if (find_block(camera, block) != unsaved_blocks_.end()) return;
+  if (find_block(header.camera, header.id) != unsaved_blocks_.end()) return;
   if (unsaved_blocks_.size() == kMaxBlockCount) unsaved_blocks_.pop_front();
-  unsaved_blocks_.push_back({now, camera, block});
+  unsaved_blocks_.push_back({now, header.camera, header.id});
 }
 
 void UplinkMonitor::record_saved(MonotonicTime now, CameraId camera, BlockId block) {
@@ -123,35 +126,37 @@ int UplinkMonitor::count_peers_without_quorum(MonotonicTime now) const {
       peers_, [&](const auto& entry) { return now - entry.second.last_no_quorum_time <= kMaxReportInterval; }));
 }
 
-void UplinkMonitor::poll(MonotonicTime now, const std::vector<GatewayId>& working_peers, bool is_interrupted) {
+void UplinkMonitor::poll(MonotonicTime now, std::uint64_t delivered_bytes, const std::vector<GatewayId>& working_peers,
+                         bool is_interrupted) {
   const auto is_majority_without = [&](auto... end_times) {
     const auto has_no_report = [&](GatewayId peer) { return ((now >= peers_[peer].*end_times) && ...); };
     return 2 * std::ranges::count_if(working_peers, has_no_report) > std::ssize(working_peers);
   };
   if (!working_peers.empty() && !is_majority_without(&PeerState::slow_end_time)) {
-    hold_end_time_ = std::min(hold_end_time_, now);
+    hold_down_.cancel_delay(now);
   }
 
   const Duration elapsed = std::min(now - std::exchange(poll_time_, now), kMaxPollInterval);
   if (has_quorum_) slowdown_.stall_duration += elapsed;
   if (!has_backlog(now)) slowdown_.stall_duration = {};
   if (is_interrupted) interruption_time_ = now;
-  const bool has_retry_failed = now >= hold_end_time_ && now - hold_end_time_ < kRetryDuration && has_backlog(now) &&
-                                unsaved_blocks_.front().time > interruption_time_ &&
+  const bool has_retry_failed = !hold_down_.is_waiting(now) && now - hold_down_.get_end_time() < kRetryDuration &&
+                                has_backlog(now) && unsaved_blocks_.front().time > interruption_time_ &&
                                 now - unsaved_blocks_.front().time >= kMaxRetryLatency;
   const bool is_own_fault = is_majority_without(&PeerState::lag_end_time, &PeerState::slow_end_time);
-  if (slowdown_.is_severe() || (has_retry_failed && is_own_fault)) {
+  const bool is_saturated = !is_shedding_viewers_ && has_quorum_ && !is_interrupted &&
+                            get_save_state(now) != SaveState::kNormal &&
+                            slowdown_.get_gradual_growth() >= kSaturatedGrowth;
+  pricer_.poll(now, delivered_bytes, is_saturated, /*can_move_cameras=*/is_own_fault && !is_too_slow_);
+  if ((slowdown_.is_severe() || (has_retry_failed && is_own_fault)) && pricer_.get_saved_share() < kMinSavedShare) {
     slowdown_ = {};
     slow_report_end_time_ = now + kMaxReportInterval;
-    if (now >= hold_end_time_ && is_own_fault) {
-      const bool is_repeated = now - hold_end_time_ < kMaxHoldDuration;
-      hold_duration_ = is_repeated ? std::min(kHoldGrowthFactor * hold_duration_, kMaxHoldDuration) : kMinHoldDuration;
-      hold_end_time_ = now + hold_duration_;
-    }
+    if (!hold_down_.is_waiting(now) && is_own_fault) hold_down_.record_failure(now);
   }
   update_delayed_peers(now, is_interrupted);
-  is_too_slow_ = now < hold_end_time_ && is_majority_without(&PeerState::slow_end_time, &PeerState::cut_off_end_time,
-                                                             &PeerState::delay_end_time);
+  is_too_slow_ =
+      hold_down_.is_waiting(now) &&
+      is_majority_without(&PeerState::slow_end_time, &PeerState::cut_off_end_time, &PeerState::delay_end_time);
 }
 
 }  // namespace ridgeline

@@ -5,29 +5,38 @@
 #include <optional>
 #include <vector>
 
+#include "core/exponential_backoff.h"
 #include "gateway/peer_messages.h"
+#include "gateway/uplink_pricer.h"
 
 namespace ridgeline {
 
 // Detects that this gateway's wired link is too slow for its cameras: its blocks are saved ever later, while those of
-// its peers are not. An outage or a pause, wherever it is, delays saving in one step, and so never counts. The link
-// looks healthy as soon as the cameras have left, so the verdict lasts for a hold-down time, which grows when the link
-// fails again.
+// its peers are not. An outage or a pause, wherever it is, delays saving in one step, and so never counts. UplinkPricer
+// then moves some cameras. Only a link that carries under half of them would lose live video faster than that, and
+// makes all leave. It looks healthy as soon as they have, so that verdict lasts for a hold-down time.
 class UplinkMonitor {
  public:
-  void record_store(MonotonicTime now, CameraId camera, BlockId block);
+  explicit UplinkMonitor(const NodeContext& context) : pricer_(context) {}
+
+  void record_store(MonotonicTime now, const Block& block, bool is_live);
   void record_saved(MonotonicTime now, CameraId camera, BlockId block);
   void record_peer_state(MonotonicTime now, GatewayId peer, SaveState save_state);
   // `send_time` is a lower bound, on this gateway's clock.
   void record_peer_heartbeat(GatewayId peer, MonotonicTime send_time) { peers_[peer].heartbeat_time = send_time; }
   // Whether enough archive nodes are writable for every camera.
   void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
+  // While so, a lag says nothing about what the link can save.
+  void set_shedding_viewers(bool is_shedding) { is_shedding_viewers_ = is_shedding; }
 
-  // `working_peers` could take over the cameras. `is_interrupted` is PeerMonitor::is_interrupted().
-  void poll(MonotonicTime now, const std::vector<GatewayId>& working_peers, bool is_interrupted);
+  // `delivered_bytes` is as in StoreTraffic. `working_peers` could take over the cameras. `is_interrupted` is
+  // PeerMonitor::is_interrupted().
+  void poll(MonotonicTime now, std::uint64_t delivered_bytes, const std::vector<GatewayId>& working_peers,
+            bool is_interrupted);
 
   [[nodiscard]] SaveState get_save_state(MonotonicTime now) const;
   [[nodiscard]] int count_peers_without_quorum(MonotonicTime now) const;
+  [[nodiscard]] const UplinkPricer& get_pricer() const { return pricer_; }
   [[nodiscard]] bool is_too_slow() const { return is_too_slow_; }
 
  private:
@@ -58,6 +67,7 @@ class UplinkMonitor {
     // For how long, since the last save, blocks have waited although the archive answered.
     Duration stall_duration{};
 
+    [[nodiscard]] Duration get_gradual_growth() const { return latency_growth - largest_step; }
     [[nodiscard]] bool is_severe() const;
   };
 
@@ -77,9 +87,10 @@ class UplinkMonitor {
   // When this gateway's own link or process could last have delayed the peers' heartbeats.
   MonotonicTime own_delay_time_ = kDistantPast;
   MonotonicTime slow_report_end_time_ = kDistantPast;
-  Duration hold_duration_{};
-  MonotonicTime hold_end_time_ = kDistantPast;
+  ExponentialBackoff hold_down_{30s, 8min, 8min};
+  UplinkPricer pricer_;
   bool has_quorum_ = true;
+  bool is_shedding_viewers_ = false;
   bool is_too_slow_ = false;
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "core/units.h"
+#include "core/path_estimator.h"
 #include "wire/viewer_messages.h"
 
 namespace ridgeline {
@@ -14,13 +14,16 @@ class WindowFloor {
  public:
   // `sent_bytes` and `acked_bytes` are the connection's totals.
   void record_send(MonotonicTime now, std::uint64_t sent_bytes, std::uint64_t acked_bytes) {
-    if (!probe_ && sent_bytes > acked_bytes) probe_ = {now, sent_bytes, sent_bytes - acked_bytes};
+    if (probe_ || sent_bytes == acked_bytes) return;
+    probe_ = {now, sent_bytes, sent_bytes - acked_bytes};
+    path_.record_probe(now);
   }
 
   void record_ack(MonotonicTime now, std::uint64_t acked_bytes) {
     if (!probe_ || acked_bytes < probe_->end_offset) return;
     const Duration delay = std::max<Duration>(now - probe_->send_time, 1ms);
     record_round_trip(delay);
+    path_.add_sample(now, delay);
     const std::uint64_t carried_bytes = probe_->unacked_bytes * (round_trip_ + kTargetDelay).count() / delay.count();
     if (delay > round_trip_ + kMaxDelay || carried_bytes > size_bytes_)
       size_bytes_ = std::clamp(carried_bytes, kMinBytes, kDefaultBytes);
@@ -30,6 +33,7 @@ class WindowFloor {
   void record_round_trip(Duration round_trip) { round_trip_ = std::min(round_trip_, round_trip); }
   // The least so far.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const { return path_.get_queue_delay(now); }
   [[nodiscard]] bool is_line_slow() const { return size_bytes_ < kDefaultBytes; }
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 
@@ -49,6 +53,7 @@ class WindowFloor {
   std::uint64_t size_bytes_ = kDefaultBytes;
   Duration round_trip_ = kLiveDeadline;
   std::optional<Probe> probe_;
+  PathEstimator path_;
 };
 
 }  // namespace ridgeline

@@ -32,6 +32,8 @@ struct FakeReceiver : CameraReceiver {
   void set_clock_confirmed(bool value) override { is_clock_confirmed = value; }
   void set_cameras_without_quorum(const std::set<CameraId>& cameras) override { cameras_without_quorum = cameras; }
   void set_isolation(MonotonicTime /*now*/, Isolation value) override { isolation = value; }
+  void set_uplink_capacity(MonotonicTime /*now*/, std::optional<DataRate> value) override { uplink_capacity = value; }
+  void set_uplink_surcharge_m(MonotonicTime /*now*/, double value) override { surcharge_m = value; }
   [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return has_radio; }
 
   Listener& listener;
@@ -39,6 +41,8 @@ struct FakeReceiver : CameraReceiver {
   bool is_clock_confirmed = false;
   std::set<CameraId> cameras_without_quorum;
   Isolation isolation = Isolation::kNone;
+  std::optional<DataRate> uplink_capacity;
+  double surcharge_m = 0;
   std::map<CameraId, bool> watched;
   std::map<CameraId, int> watcher_counts;
   std::map<CameraId, bool> substream_requests;

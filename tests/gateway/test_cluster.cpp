@@ -245,7 +245,8 @@ NodeContext TestCluster::boot_host(TestHost& host) {
           .network = host.endpoint,
           .file_system = &host.disk,
           .wall_clock = this,
-          .observer = this};
+          .observer = this,
+          .log_warning = [this](std::string_view line) { log_lines.emplace_back(line); }};
 }
 
 void TestCluster::run_cameras() {

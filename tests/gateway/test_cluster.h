@@ -141,6 +141,8 @@ class TestCluster final : private WallClock, private Observer {
   std::vector<BlockId> released_blocks;
   // From Observer::on_saved().
   std::set<std::pair<CameraId, BlockId>> saved_blocks;
+  // Of all nodes.
+  std::vector<std::string> log_lines;
   // Applies to the gateways that start later.
   std::set<NodeId> retired_nodes;
   // Of every node's wall clock.

@@ -83,7 +83,8 @@ TEST_F(ViewerLimit, BatchedLiveVideoOfACrowdIsNoReasonToCloseViewers) {
   ReplyBudget budget;
   const MonotonicTime now = cluster.get_time(0);
   for (std::uint32_t index = 0; index < 8000; ++index) {
-    Subscriber viewer(now, {Role::kViewer, index}, network, counters);
+    ViewerBudget viewer_budget({});
+    Subscriber viewer(now, {Role::kViewer, index}, network, counters, viewer_budget);
     ArchiveProxy proxy(cluster.get_gateway(0).get_archive(), viewer);
     budget.update_viewer(now, viewer, viewer.get_window_bytes(), proxy);
   }

@@ -133,6 +133,10 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     isolation_ = isolation;
     mesh_.set_isolation(isolation);
   }
+  void set_uplink_surcharge_m(MonotonicTime /*now*/, double surcharge_m) override {
+    mesh_.set_uplink_surcharge_m(static_cast<float>(surcharge_m));
+  }
+
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const override { return mesh_.is_radio_working(now); }
 
  private:

@@ -104,6 +104,10 @@ class CameraReceiver : public Node {
   // Retracts the routes to a gateway that is down or has lost its radio. A gateway that still works refutes it.
   virtual void retract_gateway(MonotonicTime now, GatewayId gateway) = 0;
   virtual void set_isolation(MonotonicTime now, Isolation isolation) = 0;
+  // The video, live and backfill, that the wired link can carry. Empty if no limit is known.
+  virtual void set_uplink_capacity(MonotonicTime /*now*/, std::optional<DataRate> /*capacity*/) {}
+  // Cameras take this gateway for that much farther away.
+  virtual void set_uplink_surcharge_m(MonotonicTime /*now*/, double /*surcharge_m*/) {}
   // False once the neighbors have stopped answering.
   [[nodiscard]] virtual bool is_radio_working(MonotonicTime now) const = 0;
 };

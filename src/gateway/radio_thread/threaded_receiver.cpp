@@ -203,6 +203,12 @@ class ProtocolSide final : public ThreadedReceiver {
   void set_isolation(MonotonicTime /*now*/, Isolation isolation) override {
     call_receiver(&CameraReceiver::set_isolation, isolation);
   }
+  void set_uplink_capacity(MonotonicTime /*now*/, std::optional<DataRate> capacity) override {
+    call_receiver(&CameraReceiver::set_uplink_capacity, capacity);
+  }
+  void set_uplink_surcharge_m(MonotonicTime /*now*/, double surcharge_m) override {
+    call_receiver(&CameraReceiver::set_uplink_surcharge_m, surcharge_m);
+  }
 
  private:
   // Copies `arguments`. A `method` that takes the time gets the radio thread's.

@@ -1,0 +1,89 @@
+#include "gateway/viewer_budget.h"
+
+#include <fmt/format.h>
+
+namespace ridgeline {
+namespace {
+
+constexpr Duration kInterval = 200ms;
+constexpr Duration kTargetDelay = 60ms;
+// Of the link. It carries substreams and keyframes, and cameras keep the footage that the rest cannot.
+constexpr double kMinSubscriberShare = 0.15;
+constexpr double kUsedShare = 0.97;
+constexpr double kMeanWeight = 0.2;
+// Of the live video's rate: what copies that queue must get at least, and what is reserved for them.
+constexpr double kMinProgressFactor = 1.05;
+constexpr double kDrainFactor = 1.2;
+// The capacity grows by this share, times the intervals since the last episode: 7% after 5 s, and twofold after 17 s.
+constexpr double kProbeAcceleration = 0.0002;
+// By then, what the subscribers had in flight has left the link.
+constexpr int kMaxTrialIntervalCount = 8;
+constexpr Duration kMaxBurst = 50ms;
+
+}  // namespace
+
+void ViewerBudget::refill_tokens(MonotonicTime now) {
+  const Duration elapsed = now - std::exchange(refill_time_, now);
+  if (capacity_) token_bytes_ = std::min(token_bytes_ + limit_ * to_seconds(elapsed), limit_ * to_seconds(kMaxBurst));
+}
+
+bool ViewerBudget::has_tokens(bool is_peer) const {
+  return !capacity_ || token_bytes_ >= (is_peer ? -*capacity_ * to_seconds(kMaxBurst) : 0);
+}
+
+bool ViewerBudget::is_making_room() const { return capacity_ && episode_.interval_count <= kMaxTrialIntervalCount; }
+
+void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
+  min_delay_ = std::min(min_delay_, sample.archive_queue_delay);
+  if (now - interval_start_time_ < kInterval) return;
+  const double elapsed_s = to_seconds(now - std::exchange(interval_start_time_, now));
+  const Sample start = std::exchange(interval_start_, sample);
+  const double archive_rate = static_cast<double>(sample.archive_bytes - start.archive_bytes) / elapsed_s;
+  const double subscriber_rate = static_cast<double>(sample.subscriber_bytes - start.subscriber_bytes) / elapsed_s;
+  mean_live_rate_ +=
+      kMeanWeight * (static_cast<double>(sample.live_bytes - start.live_bytes) / elapsed_s - mean_live_rate_);
+  const bool is_delayed = std::exchange(min_delay_, Duration::max()) > kTargetDelay;
+  const double reserved_rate = (is_delayed ? kDrainFactor : 1) * mean_live_rate_;
+  if (is_delayed && archive_rate < kMinProgressFactor * mean_live_rate_ && !backoff_.is_waiting(now))
+    return continue_episode(now, archive_rate, subscriber_rate);
+  episode_ = {};
+  if (!capacity_) return;
+  *capacity_ *= 1 + kProbeAcceleration * ++calm_interval_count_;
+  limit_ = std::max(kUsedShare * *capacity_ - reserved_rate, kMinSubscriberShare * *capacity_);
+  // Subscribers that have dropped video send little until their next keyframes.
+  if (calm_interval_count_ * kInterval > 10s && limit_ > 2 * subscriber_rate) remove_limit("the wired link has room");
+}
+
+void ViewerBudget::continue_episode(MonotonicTime now, double archive_rate, double subscriber_rate) {
+  Episode& episode = episode_;
+  if (episode.interval_count == 0) {
+    if (!capacity_ && subscriber_rate <= kMinSubscriberShare * (archive_rate + subscriber_rate)) return;
+    episode = {.subscriber_rate = subscriber_rate, .archive_rate = archive_rate};
+    if (!capacity_) {
+      log_warning_(fmt::format("saving is delayed: limiting the viewers' {:.1f} Mbit/s", subscriber_rate * 8e-6));
+    }
+  }
+  calm_interval_count_ = 0;
+  episode.total_rate_sum += archive_rate + subscriber_rate;
+  // Acks come in bursts, so this takes the least mean.
+  const double mean_rate = episode.total_rate_sum / ++episode.interval_count;
+  capacity_ = episode.interval_count == 1 ? mean_rate : std::min(*capacity_, mean_rate);
+  limit_ = kMinSubscriberShare * *capacity_;
+  if (episode.is_shared) return;
+  const double freed_rate = episode.subscriber_rate - subscriber_rate;
+  // Subscribers that were at the floor before have nothing to free.
+  if (episode.subscriber_rate < 2 * limit_ && episode.interval_count < kMaxTrialIntervalCount) return;
+  if (freed_rate < episode.subscriber_rate / 2 && episode.interval_count < kMaxTrialIntervalCount) return;
+  episode.is_shared = archive_rate - episode.archive_rate >= freed_rate / 4;
+  if (episode.is_shared) return;
+  backoff_.record_failure(now);
+  remove_limit("that did not speed up saving");
+}
+
+void ViewerBudget::remove_limit(std::string_view reason) {
+  log_warning_(fmt::format("viewers are no longer limited: {}", reason));
+  capacity_.reset();
+  token_bytes_ = 0;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+
+#include "core/exponential_backoff.h"
+#include "core/node.h"
+
+namespace ridgeline {
+
+// Makes the subscribers yield to the archive's copies of live video. TCP would give the archive one share of a busy
+// wired link, and each viewer another. So while those copies fall behind, subscribers get only a floor, and afterwards
+// what the copies leave of the link's measured capacity. A backlog and backfill get no such priority. If the archive
+// does not gain what the subscribers lose, they share no bottleneck.
+class ViewerBudget {
+ public:
+  struct Sample {
+    // As StoreTraffic::queue_delay.
+    Duration archive_queue_delay{};
+    // Since boot: the live video that is to be saved, and what has been delivered.
+    std::uint64_t live_bytes = 0;
+    std::uint64_t archive_bytes = 0;
+    std::uint64_t subscriber_bytes = 0;
+  };
+
+  explicit ViewerBudget(const NodeContext& context) : log_warning_(context.log_warning) {}
+
+  // Call at least every 100 ms.
+  void poll(MonotonicTime now, const Sample& sample);
+  void refill_tokens(MonotonicTime now);
+  void spend_tokens(std::size_t size_bytes) { token_bytes_ -= capacity_ ? static_cast<double>(size_bytes) : 0; }
+
+  // A peer goes first, since its copy serves many viewers.
+  [[nodiscard]] bool has_tokens(bool is_peer = false) const;
+  [[nodiscard]] bool is_limiting() const { return capacity_.has_value(); }
+  // Whether the copies queue, but may yet get what the subscribers use.
+  [[nodiscard]] bool is_making_room() const;
+
+ private:
+  // Consecutive intervals in which copies queue. Rates are in bytes per second.
+  struct Episode {
+    int interval_count = 0;
+    double total_rate_sum = 0;
+    double subscriber_rate = 0;
+    double archive_rate = 0;
+    bool is_shared = false;
+  };
+
+  void continue_episode(MonotonicTime now, double archive_rate, double subscriber_rate);
+  void remove_limit(std::string_view reason);
+
+  std::function<void(std::string_view)> log_warning_;
+  // Of the link, and of the subscribers' part, in bytes per second.
+  std::optional<double> capacity_;
+  double limit_ = 0;
+  // Of Sample::live_bytes.
+  double mean_live_rate_ = 0;
+  double token_bytes_ = 0;
+  MonotonicTime refill_time_ = kDistantPast;
+  MonotonicTime interval_start_time_ = kDistantPast;
+  Sample interval_start_;
+  // The least in this interval, so that a burst does not count.
+  Duration min_delay_{};
+  Episode episode_;
+  int calm_interval_count_ = 0;
+  // After a limit that did not help.
+  ExponentialBackoff backoff_{5s, 8min, 1min};
+};
+
+}  // namespace ridgeline
