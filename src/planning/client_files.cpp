@@ -129,8 +129,14 @@ void write_client_files(const fs::path& output_directory, const Plan& plan, cons
                         const std::string& certificates) {
   Endpoints endpoints{.token = obtain_token(output_directory / kOperatorTokenFile)};
   nlohmann::json targets;
+  // Clients prefer the first, and a viewer gateway's clients load no hilltop's link.
+  std::set<NodeId> viewer_gateways;
+  for (const PlannedSite& site : plan.sites) {
+    if (site.is_viewer_gateway) viewer_gateways.insert(site.id);
+  }
+  for (const NodeId id : viewer_gateways) endpoints.gateway_urls.push_back(network.gateways.at(id).url);
   for (const auto& [id, gateway] : network.gateways) {
-    endpoints.gateway_urls.push_back(gateway.url);
+    if (!viewer_gateways.contains(id)) endpoints.gateway_urls.push_back(gateway.url);
     targets.push_back(boost::erase_first_copy(gateway.url, "https://"));
   }
   write_mediamtx_files(output_directory, plan, endpoints.gateway_urls, certificates);

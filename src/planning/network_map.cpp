@@ -12,15 +12,15 @@ namespace {
 
 struct AddressColumn {
   std::string name;
-  bool (*applies_to)(Role role);
+  bool (*applies_to)(const Site& site);
   std::uint16_t default_port;
   SocketAddress (*make_default)(NodeId id);
 };
 
-// An archive node has one network, so either column may hold its address.
+// A node without a radio has one network, so either column may hold its address.
 std::optional<std::string> find_address_text(const PlannedSite& site, const AddressColumn& column) {
   std::optional<std::string> text = site.record.find_field(column.name);
-  return text || site.id.role != Role::kArchive ? text : site.record.find_field("address");
+  return text || site.has_radio() ? text : site.record.find_field("address");
 }
 
 SocketAddress read_address(const PlannedSite& site, const AddressColumn& column) {
@@ -33,13 +33,12 @@ SocketAddress read_address(const PlannedSite& site, const AddressColumn& column)
 }
 
 AddressBook read_addresses(const Plan& plan, const AddressColumn& column) {
-  const bool is_listed = std::ranges::any_of(plan.sites, [&](const PlannedSite& site) {
-    return column.applies_to(site.id.role) && find_address_text(site, column);
-  });
+  const bool is_listed = std::ranges::any_of(
+      plan.sites, [&](const PlannedSite& site) { return column.applies_to(site) && find_address_text(site, column); });
   AddressBook addresses;
   std::map<std::string, std::string_view> locations_by_address;
   for (const PlannedSite& site : plan.sites) {
-    if (!column.applies_to(site.id.role)) continue;
+    if (!column.applies_to(site)) continue;
     const SocketAddress address = is_listed ? read_address(site, column) : column.make_default(site.id);
     const auto [entry, is_new] = locations_by_address.emplace(to_string(address), site.record.location);
     if (!is_new) {
@@ -70,8 +69,10 @@ GatewayAddress read_gateway_url(const PlannedSite& site, const SocketAddress& wi
 }  // namespace
 
 NetworkMap build_network_map(const Plan& plan) {
-  NetworkMap map{read_addresses(plan, {"address", has_radio, kRadioPort, make_default_radio_address}),
-                 read_addresses(plan, {"wired_address", is_wired, kWiredPort, make_default_wired_address})};
+  const auto is_on_radio = [](const Site& site) { return site.has_radio(); };
+  const auto is_on_wire = [](const Site& site) { return is_wired(site.id.role); };
+  NetworkMap map{read_addresses(plan, {"address", is_on_radio, kRadioPort, make_default_radio_address}),
+                 read_addresses(plan, {"wired_address", is_on_wire, kWiredPort, make_default_wired_address})};
   std::set<std::string> urls;
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kGateway) continue;

@@ -49,7 +49,7 @@ PlannedSite convert_row(SiteRow row, const PlanSettings& settings) {
 void project_plan(Plan& plan) {
   std::vector<GeographicPosition> positions;
   for (const PlannedSite& site : plan.sites) {
-    if (has_radio(site.id.role)) positions.push_back(site.geographic_position);
+    if (site.has_radio()) positions.push_back(site.geographic_position);
   }
   plan.center = find_center(positions);
   for (PlannedSite& site : plan.sites) {
@@ -82,7 +82,7 @@ void add_links_by_range(Plan& plan) {
   RangeIndex range_index(plan.settings.range_m);
   for (std::uint32_t index = 0; index < sites.size(); ++index) {
     const PlannedSite& site = sites[index];
-    if (!has_radio(site.id.role) || site.record.fields.contains("links")) continue;
+    if (!site.has_radio() || site.record.fields.contains("links")) continue;
     for (const std::uint32_t neighbor : range_index.find_sites_in_range(site.position)) add_link(plan, index, neighbor);
     range_index.add_site(index, site.position);
   }
@@ -121,6 +121,8 @@ void warn_of_sourceless_cameras(Plan& plan) {
 std::size_t Plan::count_sites(Role role) const {
   return std::ranges::count(sites, role, [](const PlannedSite& site) { return site.id.role; });
 }
+
+std::size_t Plan::count_viewer_gateways() const { return std::ranges::count(sites, true, &Site::is_viewer_gateway); }
 
 std::size_t Plan::count_substreams() const {
   return std::ranges::count_if(sites, [](const PlannedSite& site) { return !site.video.substream_source.empty(); });

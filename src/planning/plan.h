@@ -39,6 +39,8 @@ struct Plan {
   std::vector<std::string> warnings;
 
   [[nodiscard]] std::size_t count_sites(Role role) const;
+  // count_sites() includes them.
+  [[nodiscard]] std::size_t count_viewer_gateways() const;
   [[nodiscard]] std::size_t count_substreams() const;
 };
 

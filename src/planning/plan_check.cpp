@@ -22,7 +22,7 @@ void find_unreachable_sites(const Plan& plan, const Routes& routes, PlanCheck& c
   const geometry::index::rtree<std::pair<Point, std::uint32_t>, geometry::index::linear<16>> connected_sites(entries);
   for (std::uint32_t index = 0; index < plan.sites.size(); ++index) {
     const PlannedSite& site = plan.sites[index];
-    if (routes.hop_counts[index] || !has_radio(site.id.role)) continue;
+    if (routes.hop_counts[index] || !site.has_radio()) continue;
     const std::uint32_t nearest = connected_sites.qbegin(geometry::index::nearest(get_point(index), 1))->second;
     (site.id.role == Role::kCamera ? check.unreachable_cameras : check.unreachable_relays)
         .push_back({index, nearest, compute_distance_m(site.position, plan.sites[nearest].position)});
@@ -51,7 +51,8 @@ std::size_t count_cameras(const Plan& plan, const Routes& routes) {
 
 std::vector<LoadCase> compute_load_cases(const Plan& plan, const Routes& routes) {
   std::vector<std::uint32_t> failed_gateways{kNoSite};
-  std::copy_n(routes.order.begin(), plan.count_sites(Role::kGateway), std::back_inserter(failed_gateways));
+  std::copy_n(routes.order.begin(), plan.count_sites(Role::kGateway) - plan.count_viewer_gateways(),
+              std::back_inserter(failed_gateways));
   std::vector<Bottleneck> bottlenecks = find_bottlenecks(plan, failed_gateways);
   const std::size_t camera_count = count_cameras(plan, routes);
   const double max_load = get_max_load(plan);
@@ -68,16 +69,19 @@ std::vector<LoadCase> compute_load_cases(const Plan& plan, const Routes& routes)
   return cases;
 }
 
-// The mean for one archive node.
-double compute_archive_mbit_s(const Plan& plan) {
+double compute_video_mbit_s(const Plan& plan) {
   double video_mbit_s = 0;
   for (const PlannedSite& site : plan.sites) video_mbit_s += site.bitrate_mbit_s;
+  return video_mbit_s;
+}
+
+// The mean for one archive node.
+double compute_archive_mbit_s(const Plan& plan) {
   const std::size_t node_count = std::max(plan.count_sites(Role::kArchive), archive::kMaxReplicaCount);
-  return video_mbit_s * archive::kMaxReplicaCount / node_count;
+  return compute_video_mbit_s(plan) * archive::kMaxReplicaCount / node_count;
 }
 
 std::vector<WiredLoad> compute_wired_loads(const Plan& plan, std::span<const LoadCase> cases) {
-  const std::size_t copy_count = std::min(plan.count_sites(Role::kArchive), archive::kMaxReplicaCount);
   std::map<std::uint32_t, double> peak_video_mbit_s;
   for (const LoadCase& entry : cases) {
     for (const auto& [gateway, rate] : entry.video_mbit_s)
@@ -86,7 +90,9 @@ std::vector<WiredLoad> compute_wired_loads(const Plan& plan, std::span<const Loa
   const double archive_mbit_s = compute_archive_mbit_s(plan);
   std::vector<WiredLoad> loads;
   for (std::uint32_t site = 0; site < plan.sites.size(); ++site) {
-    if (plan.sites[site].id.role == Role::kGateway) loads.push_back({site, peak_video_mbit_s[site] * copy_count});
+    // A viewer gateway gets all video if every camera is watched there.
+    if (plan.sites[site].id.role == Role::kGateway)
+      loads.push_back({site, plan.sites[site].has_radio() ? peak_video_mbit_s[site] : compute_video_mbit_s(plan)});
     if (plan.sites[site].id.role == Role::kArchive) loads.push_back({site, archive_mbit_s});
   }
   return loads;
@@ -111,6 +117,8 @@ void add_findings(const Plan& plan, PlanCheck& check) {
   if (const std::size_t count = check.unreachable_relays.size()) {
     check.warnings.push_back(format_count(count, "relay") + " without a route to a gateway");
   }
+  if (plan.count_viewer_gateways() == 1)
+    check.warnings.emplace_back("only one viewer gateway: if it fails, viewers load the radio gateways' links");
   if (const std::size_t count = check.single_points.size()) {
     check.warnings.push_back(format_count(count, "single point") + " of failure");
   }

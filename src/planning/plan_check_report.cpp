@@ -53,8 +53,10 @@ std::string describe_entry(const Plan& plan, const LoadCase& entry) {
 
 std::string describe_entry(const Plan& plan, const WiredLoad& load) {
   const PlannedSite& site = plan.sites[load.site];
-  return fmt::format("{}: {:.1f} Mbit/s {}", describe_site(site), load.rate_mbit_s,
-                     site.id.role == Role::kGateway ? "out, plus each watched stream" : "in, plus repair");
+  const char* direction = "in and at most as much out, plus repair";
+  if (site.has_radio()) direction = plan.count_viewer_gateways() > 0 ? "out" : "out, plus each watched stream";
+  if (site.is_viewer_gateway) direction = "in at most, and as much out, plus each watched stream";
+  return fmt::format("{}: {:.1f} Mbit/s {}", describe_site(site), load.rate_mbit_s, direction);
 }
 
 template <typename Entry>
@@ -132,6 +134,7 @@ Json make_plan_check_json(const Plan& plan, const PlanCheck& check) {
   for (const Role role : {Role::kCamera, Role::kRelay, Role::kGateway, Role::kArchive}) {
     site_counts[std::string(to_string(role))] = plan.count_sites(role);
   }
+  site_counts["viewer_gateway"] = plan.count_viewer_gateways();
   return {{"errors", check.errors},
           {"warnings", check.warnings},
           {"site_counts", site_counts},

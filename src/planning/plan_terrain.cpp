@@ -31,8 +31,7 @@ double read_tilt_deg(const SiteRecord& record) {
 void check_elevations(const Plan& plan, const ElevationGrid& grid) {
   std::vector<std::string> labels;
   for (const PlannedSite& site : plan.sites) {
-    if (has_radio(site.id.role) && std::isnan(grid.find_elevation_m(site.geographic_position)))
-      labels.push_back(site.label);
+    if (site.has_radio() && std::isnan(grid.find_elevation_m(site.geographic_position))) labels.push_back(site.label);
   }
   if (labels.empty()) return;
   throw ConfigError(
@@ -96,7 +95,7 @@ void apply_terrain(Plan& plan, std::span<const fs::path> paths) {
   std::vector<GeographicPosition> positions;
   for (const PlannedSite& site : plan.sites) {
     terrain->antennas.push_back({site.geographic_position, read_mast_m(site.record, settings.mast_m)});
-    if (has_radio(site.id.role)) positions.push_back(site.geographic_position);
+    if (site.has_radio()) positions.push_back(site.geographic_position);
     // `provision` must refuse a bad row before it writes any file.
     read_tilt_deg(site.record);
   }
@@ -138,7 +137,7 @@ std::string describe_terrain(const Plan& plan) {
   double min_m = std::numeric_limits<double>::infinity();
   double max_m = -min_m;
   for (const PlannedSite& site : plan.sites) {
-    if (!has_radio(site.id.role)) continue;
+    if (!site.has_radio()) continue;
     min_m = std::min(min_m, terrain.grid.find_elevation_m(site.geographic_position));
     max_m = std::max(max_m, terrain.grid.find_elevation_m(site.geographic_position));
   }

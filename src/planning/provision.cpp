@@ -77,7 +77,9 @@ class NodeWriter {
   [[nodiscard]] NodeConfig make_config(const PlannedSite& site) const {
     const PlanSettings& settings = plan_.settings;
     NodeConfig config{.id = site.id, .data_directory = settings.data_directory / make_directory_name(site.id)};
-    if (has_radio(site.id.role)) add_radio(site, config);
+    config.is_viewer_gateway = site.is_viewer_gateway;
+    if (site.has_radio()) add_radio(site, config);
+    if (site.is_viewer_gateway) config.mesh.position = compute_position(site);
     if (network_.wired.contains(site.id)) {
       config.wired = {network_.wired.at(site.id), network_.wired, registry_.wired_key};
       config.wired.peers.erase(site.id);
@@ -102,10 +104,14 @@ class NodeWriter {
     return config;
   }
 
-  void add_radio(const PlannedSite& site, NodeConfig& config) const {
+  [[nodiscard]] Position compute_position(const PlannedSite& site) const {
     // Whole metres, so that another machine's rounding changes no file.
     const auto [x_m, y_m] = project_position(registry_.origin, site.geographic_position);
-    config.mesh = {{std::floor(x_m + 0.5), std::floor(y_m + 0.5)}, registry_.mesh_key, plan_.settings.protocol};
+    return {std::floor(x_m + 0.5), std::floor(y_m + 0.5)};
+  }
+
+  void add_radio(const PlannedSite& site, NodeConfig& config) const {
+    config.mesh = {compute_position(site), registry_.mesh_key, plan_.settings.protocol};
     config.mesh.accepted_mesh_key = registry_.find_accepted_mesh_key();
     config.radio = {network_.radio.at(site.id)};
     if (site.rate_mbit_s) config.mesh.max_rate = convert_megabits(*site.rate_mbit_s);
@@ -171,7 +177,7 @@ void check_rotation_step(const Registry& registry, const Plan& plan, const fs::p
   const std::string expected_line = fmt::format(R"(accepted_mesh_key = "{}")", format_key(*accepted_key));
   std::vector<std::string> labels;
   for (const PlannedSite& site : plan.sites) {
-    if (!has_radio(site.id.role)) continue;
+    if (!site.has_radio()) continue;
     const std::string keys = read_generated_file(nodes_directory / make_directory_name(site.id) / "keys.toml");
     if (pending_actions.contains(site.id) || keys.find(expected_line) == std::string::npos)
       labels.push_back(site.label);
@@ -193,7 +199,7 @@ std::string describe_rotation(const Registry& registry) {
 std::vector<std::string> list_warnings(const Plan& plan) {
   std::vector<std::string> isolated_sites;
   for (const PlannedSite& site : plan.sites) {
-    if (has_radio(site.id.role) && site.neighbors.empty()) isolated_sites.push_back(site.label);
+    if (site.has_radio() && site.neighbors.empty()) isolated_sites.push_back(site.label);
   }
   std::vector<std::string> warnings = plan.warnings;
   if (!isolated_sites.empty()) {

@@ -15,7 +15,7 @@ Routes find_routes(const Plan& plan, std::uint32_t failed_site) {
     routes.order.push_back(index);
   };
   for (std::uint32_t index = 0; index < plan.sites.size(); ++index) {
-    if (plan.sites[index].id.role == Role::kGateway) visit_site(index, 0, index);
+    if (plan.sites[index].id.role == Role::kGateway && plan.sites[index].has_radio()) visit_site(index, 0, index);
   }
   for (std::size_t position = 0; position < routes.order.size(); ++position) {
     const std::uint32_t index = routes.order[position];

@@ -235,7 +235,7 @@ void check_addresses(const fs::path& output_directory, const Registry& registry,
   std::vector<std::string> differences;
   for (const PlannedSite& site : plan.sites) {
     const auto recorded = radio_addresses.find(to_string(site.id));
-    if (has_radio(site.id.role) && recorded != radio_addresses.end() &&
+    if (site.has_radio() && recorded != radio_addresses.end() &&
         recorded->second != to_string(network.radio.at(site.id))) {
       differences.push_back(fmt::format("{} has address {}", site.label, recorded->second));
     }

@@ -39,7 +39,7 @@ std::vector<Candidate> find_summits(const Plan& plan, const Routes& routes) {
       static_cast<std::uint32_t>(std::ceil(range_m / kBlocksPerRange / geometry.get_cell_height_m()));
   RangeIndex range_index(range_m);
   for (std::uint32_t site = 0; site < plan.sites.size(); ++site) {
-    if (has_radio(plan.sites[site].id.role)) range_index.add_site(site, plan.sites[site].position);
+    if (plan.sites[site].has_radio()) range_index.add_site(site, plan.sites[site].position);
   }
   // The outer cells have no neighbors to interpolate with.
   std::vector<std::vector<Candidate>> rows((geometry.row_count + block_size - 2) / block_size);

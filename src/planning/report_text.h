@@ -23,11 +23,13 @@ inline std::string format_list(std::span<const std::string> items, std::size_t m
 // The lines that say what was read, so that a misnamed column or settings file is noticed.
 inline std::string describe_inputs(const Plan& plan) {
   const PlanSettings& settings = plan.settings;
+  std::string gateways = format_count(plan.count_sites(Role::kGateway), "gateway");
+  if (const std::size_t count = plan.count_viewer_gateways()) gateways += fmt::format(" ({} without a radio)", count);
   std::string text = fmt::format(
       "Sites:    {} ({} with a substream), {}, {}, {}\nSettings: {}: range {:g} km, radios {:g} Mbit/s{}, video {:g} "
       "Mbit/s\n",
       format_count(plan.count_sites(Role::kCamera), "camera"), plan.count_substreams(),
-      format_count(plan.count_sites(Role::kRelay), "relay"), format_count(plan.count_sites(Role::kGateway), "gateway"),
+      format_count(plan.count_sites(Role::kRelay), "relay"), gateways,
       format_count(plan.count_sites(Role::kArchive), "archive node"),
       settings.path.empty() ? "defaults (no settings.toml)" : settings.path.string(), settings.range_m / 1000,
       settings.rate_mbit_s.value_or(kAssumedRateMbitS), settings.rate_mbit_s ? "" : " assumed",

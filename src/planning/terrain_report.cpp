@@ -40,7 +40,7 @@ TerrainCheck check_terrain(const Plan& plan, const PlanCheck& check) {
   const Routes routes = find_routes(plan);
   for (std::size_t index = 0; index < plan.sites.size(); ++index) {
     const PlannedSite& site = plan.sites[index];
-    if (has_radio(site.id.role)) positions.push_back(site.geographic_position);
+    if (site.has_radio()) positions.push_back(site.geographic_position);
     // Nobody sees the video of a camera without a route.
     if (site.id.role != Role::kCamera || !routes.hop_counts[index]) continue;
     const bool is_fixed = !site.steering && site.bearing_degrees;

@@ -28,6 +28,10 @@ struct Site {
   std::optional<double> field_of_view_degrees;
   // Indices into the list that holds this site, ascending. Links are symmetric.
   std::vector<std::uint32_t> neighbors;
+  // A gateway without a radio.
+  bool is_viewer_gateway = false;
+
+  [[nodiscard]] bool has_radio() const { return ridgeline::has_radio(id.role) && !is_viewer_gateway; }
 };
 
 inline double compute_distance_m(Position from, Position to) {

@@ -22,11 +22,17 @@ std::size_t count_characters(std::string_view text) {
   return std::ranges::count_if(text, [](unsigned char byte) { return byte >> 6 != 2; });
 }
 
+bool is_viewer_gateway(const SiteRecord& record) {
+  const std::string role = boost::to_lower_copy(record.require_field("role"));
+  return role == "viewer_gateway" || role == "viewer gateway" || role == "viewer-gateway";
+}
+
 Role require_role(const SiteRecord& record) {
+  if (is_viewer_gateway(record)) return Role::kGateway;
   const std::string& text = record.require_field("role");
   const std::optional<Role> role = parse_role(boost::to_lower_copy(text));
   if (role && role != Role::kViewer) return *role;
-  record.throw_error(fmt::format("role must be camera, relay, gateway or archive, got \"{}\"", text));
+  record.throw_error(fmt::format("role must be camera, relay, gateway, viewer_gateway or archive, got \"{}\"", text));
 }
 
 Site convert_record(const SiteRecord& record, NodeId id) {
@@ -39,6 +45,9 @@ Site convert_record(const SiteRecord& record, NodeId id) {
   Site site{.id = id,
             .label = record.require_field("id"),
             .name = replace_control_characters(record.find_field("name").value_or(record.require_field("id")))};
+  site.is_viewer_gateway = is_viewer_gateway(record);
+  if (site.is_viewer_gateway && record.fields.contains("links"))
+    record.throw_error("a viewer_gateway has no radio, so links must be empty");
   if (!has_radio(id.role)) return site;
   site.geographic_position = {record.require_degrees("latitude", -90, 90),
                               record.require_degrees("longitude", -180, 180)};
@@ -91,7 +100,8 @@ SiteTable read_site_table(const std::filesystem::path& path) {
     table.rows.push_back({convert_record(record, id), std::move(record)});
   }
   for (const Role role : {Role::kCamera, Role::kGateway}) {
-    if (locations_by_id[role].empty()) {
+    if (std::ranges::none_of(table.rows,
+                             [&](const SiteRow& row) { return row.site.id.role == role && row.site.has_radio(); })) {
       throw ConfigError(fmt::format("{}: no site has the role {}", path.string(), to_string(role)));
     }
   }
@@ -105,12 +115,12 @@ SiteTable read_site_table(const std::filesystem::path& path) {
 std::vector<std::pair<std::uint32_t, std::uint32_t>> parse_listed_links(const std::vector<SiteRow>& rows) {
   std::multimap<std::string_view, std::uint32_t> indices_by_label;
   for (std::uint32_t index = 0; index < rows.size(); ++index) {
-    if (has_radio(rows[index].site.id.role)) indices_by_label.emplace(rows[index].site.label, index);
+    if (rows[index].site.has_radio()) indices_by_label.emplace(rows[index].site.label, index);
   }
   std::vector<std::pair<std::uint32_t, std::uint32_t>> links;
   for (std::uint32_t index = 0; index < rows.size(); ++index) {
     const auto& [site, record] = rows[index];
-    if (!has_radio(site.id.role) || !record.fields.contains("links")) continue;
+    if (!site.has_radio() || !record.fields.contains("links")) continue;
     std::vector<std::string> labels;
     for (std::string& label : boost::split(labels, record.fields.at("links"), boost::is_any_of(",;|\n"))) {
       boost::trim(label);
@@ -128,10 +138,15 @@ std::vector<std::pair<std::uint32_t, std::uint32_t>> parse_listed_links(const st
 SiteList read_site_file(const std::filesystem::path& path) {
   SiteList list;
   std::vector<SiteRow> rows = read_site_table(path).rows;
+  list.viewer_gateway_count = std::erase_if(rows, [](const SiteRow& row) { return row.site.is_viewer_gateway; });
+  GatewayId gateway_count = 0;
+  for (SiteRow& row : rows) {
+    if (row.site.id.role == Role::kGateway) row.site.id.index = gateway_count++;
+  }
   for (const auto& [from, to] : parse_listed_links(rows))
     list.listed_links[rows[from].site.id].push_back(rows[to].site.id);
   for (SiteRow& row : rows) {
-    if (has_radio(row.site.id.role)) {
+    if (row.site.has_radio()) {
       if (row.record.fields.contains("links")) list.listed_links.try_emplace(row.site.id);
       list.sites.push_back(std::move(row.site));
     } else {

@@ -33,6 +33,8 @@ struct SiteList {
   std::map<NodeId, std::vector<NodeId>> listed_links;
   // Archive nodes have no radio, so only their number matters.
   std::uint32_t archive_count = 0;
+  // The same holds for these, which are numbered after the gateways in `sites`.
+  std::uint32_t viewer_gateway_count = 0;
 };
 
 SiteList read_site_file(const std::filesystem::path& path);

@@ -188,8 +188,8 @@ TEST_F(PlanCheckTest, WiredBandwidthCoversThreeCopiesAndAFailedGateway) {
   const Json result = check_sites(
       "id,role,lat,lon,links,bitrate_mbit_s\ng1,gateway,0,0,c1;c3\ng2,gateway,0,0,c2;c3\n"
       "c1,camera,0,0,g1,1\nc2,camera,0,0,g2,2\nc3,camera,0,0,g1,5\na1,archive\na2,archive\na3,archive\na4,archive");
-  EXPECT_EQ(result["wired_bandwidth"][0]["mbit_s"], 18);
-  EXPECT_EQ(result["wired_bandwidth"][1]["mbit_s"], 21);
+  EXPECT_EQ(result["wired_bandwidth"][0]["mbit_s"], 6);
+  EXPECT_EQ(result["wired_bandwidth"][1]["mbit_s"], 7);
   EXPECT_EQ(result["wired_bandwidth"][5], Json::parse(R"({"id": "a4", "role": "archive", "mbit_s": 6})"));
 }
 

@@ -132,7 +132,8 @@ TEST(SiteFile, NamesTheCauseOfEachError) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "no row names the columns id, role, latitude, longitude"},
       {start, "no site has the role camera"},
-      {start + "c,tower,45,-120", "sites:4: role must be camera, relay, gateway or archive, got \"tower\""},
+      {start + "c,tower,45,-120",
+       "sites:4: role must be camera, relay, gateway, viewer_gateway or archive, got \"tower\""},
       {start + "c,camera,-120,45", "sites:4: latitude must be in degrees, in [-90, 90], got \"-120\""},
       {start + "c,camera,45,120 N", "sites:4: longitude must be in degrees"},
       {start + "c,camera,45,-120 W", "sites:4: longitude must be in degrees"},
