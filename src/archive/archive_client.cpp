@@ -92,6 +92,10 @@ class Client final : public ArchiveClient {
 
   void store_block(MonotonicTime now, const Block& block) override { replicator_.add_block(now, block); }
 
+  void set_store_rate_limit(MonotonicTime now, std::optional<DataRate> limit) override {
+    replicator_.set_rate_limit(now, limit);
+  }
+
   void record_camera_block(MonotonicTime now, CameraId camera) override {
     replicator_.record_camera_block(now, camera);
   }

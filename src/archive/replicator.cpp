@@ -59,6 +59,12 @@ void Replicator::add_block(MonotonicTime now, const Block& block) {
   queue_bytes_ += get_queued_size(block);
 }
 
+void Replicator::set_rate_limit(MonotonicTime now, std::optional<DataRate> limit) {
+  RIDGELINE_CHECK(!limit || limit->bits_per_second > 0);
+  rate_limit_ = limit;
+  release_time_ = std::min(release_time_, now + kAckTimeout);
+}
+
 void Replicator::record_camera_block(MonotonicTime now, CameraId camera) {
   if (links_.get_archive_count() > 0 && camera <= kMaxNodeIndex) block_times_[camera] = now;
 }
@@ -128,26 +134,32 @@ void Replicator::send_copies(MonotonicTime now, Queue::value_type& item) {
     targets.resize(missing_count);
   }
 
-  const NodeId carrier = send_block(now, entry, targets);
+  const std::optional<NodeId> carrier = send_block(now, entry, targets);
+  if (!carrier) return;
+  if (rate_limit_) {
+    release_time_ = std::max(release_time_, now - 2 * kRetryInterval) +
+                    std::chrono::ceil<Duration>(compute_transmission_time(entry.block.media.size(), *rate_limit_));
+  }
   resent_count_ += std::exchange(entry.has_been_sent, true) ? 1 : 0;
   entry.has_lost_copy = false;
   for (const ArchiveId node : targets) {
     Channel& channel = get_channel(node);
     channel.window.add_request(key, get_queued_size(entry.block));
-    channel.transfers[key] = {now, carrier, now};
+    channel.transfers[key] = {now, *carrier, now};
     find_copy(key, node)->sent_generation = channel.generation;
     links_.mark_busy(node);
   }
 }
 
-NodeId Replicator::send_block(MonotonicTime now, const Entry& entry, const ArchiveIds& targets) {
+std::optional<NodeId> Replicator::send_block(MonotonicTime now, const Entry& entry, const ArchiveIds& targets) {
   const BlockHeader& header = entry.block.header;
   if (const auto peer =
           entry.has_been_sent ? std::nullopt : listener_.prepare_carrier(now, header, now - entry.arrival_time)) {
     network_.send({Role::kGateway, *peer},
                   encode_forwarding_message(ForwardRequest{self_, targets, {{header}, entry.checksum}}));
-    return {Role::kGateway, *peer};
+    return NodeId{Role::kGateway, *peer};
   }
+  if (rate_limit_ && now < release_time_) return std::nullopt;
   const ArchiveId node = choose_next_hop(now, links_, targets, header.camera);
   const StoreRequest request{entry.block, entry.checksum};
   sent_bytes_ += entry.block.media.size();

@@ -27,7 +27,8 @@ class Replicator {
   void handle_failure(MonotonicTime now, const ForwardFailure& failure);
   // The connection to `carrier` has ended, so it may not have passed on what it was sent.
   void remove_carrier(MonotonicTime now, NodeId carrier);
-  // As ArchiveClient's.
+  // These two are as ArchiveClient's.
+  void set_rate_limit(MonotonicTime now, std::optional<DataRate> limit);
   void record_camera_block(MonotonicTime now, CameraId camera);
   // Sends what could not be sent before, and counts acks whose lease has been renewed. Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
@@ -40,7 +41,7 @@ class Replicator {
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
-  static constexpr std::size_t kMinWindowBytes = 1 << 20;
+  static constexpr std::size_t kMinWindowBytes = 128 << 10;
 
   // Both generations refer to the node's link. They lapse with the connection, since the node may have restarted.
   struct Copy {
@@ -93,8 +94,8 @@ class Replicator {
   // The copies that are acked, or on their way to a node that works.
   [[nodiscard]] int count_expected_copies(MonotonicTime now, const Entry& entry);
   void send_copies(MonotonicTime now, Queue::value_type& item);
-  // Returns the carrier.
-  NodeId send_block(MonotonicTime now, const Entry& entry, const ArchiveIds& targets);
+  // Returns the carrier. Sends nothing if only the rate limit is in the way.
+  std::optional<NodeId> send_block(MonotonicTime now, const Entry& entry, const ArchiveIds& targets);
   void resume_sending(MonotonicTime now, ArchiveId node);
   // Ends the transfer without an ack, so that the copy can be sent again.
   void cancel_transfer(MonotonicTime now, ArchiveId node, const BlockKey& key);
@@ -135,6 +136,9 @@ class Replicator {
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t acked_bytes_ = 0;
   std::size_t queue_bytes_ = 0;
+  std::optional<DataRate> rate_limit_;
+  // When what has been sent would have left at `rate_limit_`.
+  MonotonicTime release_time_ = kDistantPast;
   MonotonicTime next_retry_time_ = kDistantPast;
 };
 

@@ -286,10 +286,13 @@ void ConnectionTable::flush_queues(MonotonicTime now) {
   }
 }
 
-Duration ConnectionTable::compute_viewer_queue_delay(MonotonicTime now) const {
+Duration ConnectionTable::compute_queue_delay(MonotonicTime now, bool includes_peers) const {
+  Duration peer_delay{};
   std::vector<std::pair<Duration, std::uint64_t>> delays;
   std::uint64_t total_bytes = 0;
   for (const auto& [node, connection] : connections_) {
+    if (includes_peers && node.role == Role::kGateway && !services_.monitor.is_suspect(node.index))
+      peer_delay = std::max(peer_delay, connection.subscriber.get_queue_delay(now));
     if (node.role != Role::kViewer || connection.subscriber.get_recent_bytes() == 0) continue;
     total_bytes +=
         delays.emplace_back(connection.subscriber.get_queue_delay(now), connection.subscriber.get_recent_bytes())
@@ -299,9 +302,9 @@ Duration ConnectionTable::compute_viewer_queue_delay(MonotonicTime now) const {
   std::uint64_t slower_bytes = 0;
   for (std::size_t index = 0; index < delays.size(); ++index) {
     slower_bytes += delays[index].second;
-    if (index > 0 && 5 * slower_bytes >= total_bytes) return delays[index].first;
+    if (index > 0 && 5 * slower_bytes >= total_bytes) return std::max(peer_delay, delays[index].first);
   }
-  return {};
+  return peer_delay;
 }
 
 int ConnectionTable::count_viewers() const {

@@ -248,12 +248,15 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   void update_uplink(MonotonicTime now) {
     if (now >= next_offload_time_) {
       next_offload_time_ = now + ViewerOffload::kInterval;
-      hub.update_offload(now, monitor.is_interrupted(now) ? 0us : connections.compute_viewer_queue_delay(now));
+      hub.update_offload(
+          now, monitor.is_interrupted(now) ? 0us : connections.compute_queue_delay(now, /*includes_peers=*/false));
     }
     const StoreTraffic traffic = archive->get_store_traffic(now);
-    budget.poll(now, {monitor.is_interrupted(now) ? 0us : traffic.queue_delay, live_bytes_ + traffic.carried_bytes,
-                      traffic.delivered_bytes, connections.get_acked_bytes()});
-    uplink.set_shedding_viewers(budget.is_making_room());
+    budget.poll(now, {monitor.is_interrupted(now) ? 0us : traffic.queue_delay,
+                      connections.compute_queue_delay(now, /*includes_peers=*/true),
+                      live_bytes_ + traffic.carried_bytes, traffic.delivered_bytes, connections.get_acked_bytes()});
+    archive->set_store_rate_limit(now, budget.get_archive_limit(now));
+    uplink.set_shedding_viewers(budget.is_making_room() || budget.get_archive_limit(now));
     uplink.poll(now, traffic.delivered_bytes, monitor.list_working_peers(now), monitor.is_interrupted(now));
     receiver->set_uplink_capacity(now, uplink.get_pricer().get_capacity());
     receiver->set_uplink_surcharge_m(now, uplink.get_pricer().get_surcharge_m());

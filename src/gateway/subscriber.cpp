@@ -35,7 +35,12 @@ bool is_next_sent_block(BlockId next_block, const BlockHeader& header) {
 
 Subscriber::Subscriber(MonotonicTime now, NodeId node, WiredNetwork& network, SubscriberCounters& counters,
                        ViewerBudget& budget)
-    : node_(node), network_(network), counters_(counters), budget_(budget), last_heartbeat_time_(now) {}
+    : node_(node),
+      network_(network),
+      counters_(counters),
+      budget_(budget),
+      last_heartbeat_time_(now),
+      window_floor_(/*can_shrink=*/!is_peer()) {}
 
 bool Subscriber::handle_heartbeat(MonotonicTime now, const ClientHeartbeat& heartbeat) {
   if (heartbeat.received_bytes < acked_bytes_ || heartbeat.received_bytes > sent_bytes_) return false;
@@ -237,7 +242,7 @@ void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue, s
     const std::uint64_t earlier_sent_bytes = sent_bytes_;
     dispatch_entry(now, queue.front(), is_expired);
     if (sent_bytes_ == earlier_sent_bytes) continue;
-    if (!is_peer()) window_floor_.record_send(now, sent_bytes_, acked_bytes_);
+    window_floor_.record_send(now, sent_bytes_, acked_bytes_);
     round_trip_window_.record_send(now, sent_bytes_, acked_bytes_, window_floor_.get_round_trip());
   }
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 namespace ridgeline {
 namespace {
 
@@ -14,6 +16,10 @@ constexpr double kMeanWeight = 0.2;
 // Of the live video's rate: what copies that queue must get at least, and what is reserved for them.
 constexpr double kMinProgressFactor = 1.05;
 constexpr double kDrainFactor = 1.2;
+// While a backlog delays the subscribers by this much, and for a while after, it drains at this multiple of that rate.
+constexpr Duration kMaxSubscriberDelay = 200ms;
+constexpr Duration kArchiveLimitDuration = 3s;
+constexpr double kBacklogFactor = 1.3;
 // The capacity grows by this share, times the intervals since the last episode: 7% after 5 s, and twofold after 17 s.
 constexpr double kProbeAcceleration = 0.0002;
 // By then, what the subscribers had in flight has left the link.
@@ -33,6 +39,11 @@ bool ViewerBudget::has_tokens(bool is_peer) const {
 
 bool ViewerBudget::is_making_room() const { return capacity_ && episode_.interval_count <= kMaxTrialIntervalCount; }
 
+std::optional<DataRate> ViewerBudget::get_archive_limit(MonotonicTime now) const {
+  const DataRate limit{std::llround(8 * kBacklogFactor * mean_live_rate_)};
+  return now < archive_limit_end_time_ && limit.bits_per_second > 0 ? std::optional(limit) : std::nullopt;
+}
+
 void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   min_delay_ = std::min(min_delay_, sample.archive_queue_delay);
   if (now - interval_start_time_ < kInterval) return;
@@ -43,8 +54,13 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   mean_live_rate_ +=
       kMeanWeight * (static_cast<double>(sample.live_bytes - start.live_bytes) / elapsed_s - mean_live_rate_);
   const bool is_delayed = std::exchange(min_delay_, Duration::max()) > kTargetDelay;
+  if (sample.subscriber_queue_delay > kMaxSubscriberDelay && (is_delayed || now < archive_limit_end_time_) &&
+      archive_rate > kMinProgressFactor * mean_live_rate_) {
+    archive_limit_end_time_ = now + kArchiveLimitDuration;
+  }
   const double reserved_rate = (is_delayed ? kDrainFactor : 1) * mean_live_rate_;
-  if (is_delayed && archive_rate < kMinProgressFactor * mean_live_rate_ && !backoff_.is_waiting(now))
+  if (is_delayed && now >= archive_limit_end_time_ && archive_rate < kMinProgressFactor * mean_live_rate_ &&
+      !backoff_.is_waiting(now))
     return continue_episode(now, archive_rate, subscriber_rate);
   episode_ = {};
   if (!capacity_) return;

@@ -16,6 +16,8 @@ class ViewerBudget {
   struct Sample {
     // As StoreTraffic::queue_delay.
     Duration archive_queue_delay{};
+    // As ConnectionTable::compute_queue_delay().
+    Duration subscriber_queue_delay{};
     // Since boot: the live video that is to be saved, and what has been delivered.
     std::uint64_t live_bytes = 0;
     std::uint64_t archive_bytes = 0;
@@ -32,6 +34,8 @@ class ViewerBudget {
   // A peer goes first, since its copy serves many viewers.
   [[nodiscard]] bool has_tokens(bool is_peer = false) const;
   [[nodiscard]] bool is_limiting() const { return capacity_.has_value(); }
+  // For the archive, while its backlog delays subscribers.
+  [[nodiscard]] std::optional<DataRate> get_archive_limit(MonotonicTime now) const;
   // Whether the copies queue, but may yet get what the subscribers use.
   [[nodiscard]] bool is_making_room() const;
 
@@ -62,6 +66,7 @@ class ViewerBudget {
   Duration min_delay_{};
   Episode episode_;
   int calm_interval_count_ = 0;
+  MonotonicTime archive_limit_end_time_ = kDistantPast;
   // After a limit that did not help.
   ExponentialBackoff backoff_{5s, 8min, 1min};
 };

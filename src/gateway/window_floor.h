@@ -12,6 +12,9 @@ namespace ridgeline {
 // that has left the gateway cannot expire. So this times one message at a time, and shrinks to what the line carries.
 class WindowFloor {
  public:
+  // Unless `can_shrink`, this only measures.
+  explicit WindowFloor(bool can_shrink) : can_shrink_(can_shrink) {}
+
   // `sent_bytes` and `acked_bytes` are the connection's totals.
   void record_send(MonotonicTime now, std::uint64_t sent_bytes, std::uint64_t acked_bytes) {
     if (probe_ || sent_bytes == acked_bytes) return;
@@ -22,8 +25,9 @@ class WindowFloor {
   void record_ack(MonotonicTime now, std::uint64_t acked_bytes) {
     if (!probe_ || acked_bytes < probe_->end_offset) return;
     const Duration delay = std::max<Duration>(now - probe_->send_time, 1ms);
-    record_round_trip(delay);
     path_.add_sample(now, delay);
+    if (!can_shrink_) return probe_.reset();
+    record_round_trip(delay);
     const std::uint64_t carried_bytes = probe_->unacked_bytes * (round_trip_ + kTargetDelay).count() / delay.count();
     if (delay > round_trip_ + kMaxDelay || carried_bytes > size_bytes_)
       size_bytes_ = std::clamp(carried_bytes, kMinBytes, kDefaultBytes);
@@ -50,6 +54,7 @@ class WindowFloor {
     std::uint64_t unacked_bytes = 0;
   };
 
+  bool can_shrink_;
   std::uint64_t size_bytes_ = kDefaultBytes;
   Duration round_trip_ = kLiveDeadline;
   std::optional<Probe> probe_;

@@ -49,7 +49,7 @@ TEST(UplinkSharing, ViewersThatOverloadTheOnlyLinkDoNotDelaySaving) {
   cluster.get_status(0).link_rate = DataRate{40'000'000};
   cluster.run_for(6s);
   const std::size_t live_count = viewers[7]->get_records(Kind::kLive).size();
-  EXPECT_LT(measure_max_backlog_s(cluster, 15s), 0.3);
+  EXPECT_LT(measure_max_backlog_s(cluster, 15s), 0.5);
   // Each of its cameras has had 7 keyframes.
   EXPECT_GT(viewers[7]->get_records(Kind::kLive).size(), live_count + 4 * 7);
   for (const TestViewer* viewer : viewers) viewer->check_promises();

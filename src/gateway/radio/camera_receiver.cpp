@@ -133,6 +133,10 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     isolation_ = isolation;
     mesh_.set_isolation(isolation);
   }
+  void set_uplink_capacity(MonotonicTime /*now*/, std::optional<DataRate> capacity) override {
+    allocator_.set_wired_capacity(capacity);
+  }
+
   void set_uplink_surcharge_m(MonotonicTime /*now*/, double surcharge_m) override {
     mesh_.set_uplink_surcharge_m(static_cast<float>(surcharge_m));
   }
