@@ -13,15 +13,18 @@
   oldest frame was 3.3 and 3.5 s against 3.4 and 3.5 s. The late frames occur at every rate, as retransmission timeouts would.
 - **Second fix.** A gateway's line that slowed to 1 to 8 Mbit/s delivered 197 of 43,841 frames late, the oldest after 6.9 s. `LiveWriter` now follows each
   slice until its ack. It writes nothing while a slice is unsent or has waited 200 ms beyond the round trip, lets blocks expire sooner by the longest
-  recent delivery time, and resets the connection 100 ms before unacknowledged video is 2 s old. A recorder is never reset.
+  recent delivery time, and resets the connection up to 100 ms before unacknowledged video is 2 s old. A recorder is never reset.
 - **Measured** once each, with four clients of 1.5 Mbit/s behind one HTB class with a 100 kB queue, for 12 s each at 8, 4, 2, 1 and 3 Mbit/s:
 
   | | frames in those 60 s | late | oldest | resets |
   | --- | --- | --- | --- | --- |
   | 0.8.0 | 3,115 | 109 | 2.9 s | 0 |
   | Margin of twice the delivery time, up to 1.2 s | 2,174 | 0 | 1.8 s | 4 |
-  | Margin of the delivery time, up to 0.9 s (chosen) | 3,168 | 0 | 1.8 s | 4, all at 1 Mbit/s |
+  | Margin of the delivery time, up to 0.9 s | 3,168 | 0 | 1.8 s | 4, all at 1 Mbit/s |
+  | The same without a fixed part (chosen) | 3,001 | 0 | 1.8 s | 0 |
 
+- **What failed.** A fixed margin of at least 200 ms dropped frames that a camera with slow timestamps releases 1.8 s old, even on loopback. The margin
+  and the reset's lead now shrink with the delivery time.
 - **Tests.** `SlowClientTest.VideoThatTheSocketHasTakenInTimeDoesNotArriveAfterItsDeadline` and `LiveTest.ReaderThatStallsInsideAFrameIsReset`.
 - **Cost.** A player that stops reading for 2 s beyond its buffers is reset, where it used to get old video and then skip.
 - **Open.** A reset cannot recall packets from a router's queue or the client's own buffer. Bug 54, a pause between the check and the write, remains.

@@ -174,6 +174,16 @@ TEST_F(SlowClientTest, VideoThatTheSocketHasTakenInTimeDoesNotArriveAfterItsDead
   EXPECT_LT(received_bytes, video.size());
 }
 
+TEST_F(SlowClientTest, FastLineCarriesVideoJustBeforeItsDeadline) {
+  const Bytes video(1000);
+  const MonotonicTime now;
+  LiveWriter writer(*connection, [&] { return now; });
+  std::future<void> result = start_task(writer.write_video(video, now - 1920ms));
+  ASSERT_TRUE(run_until([&] { return is_done(result); }));
+  EXPECT_NO_THROW(result.get());
+  EXPECT_LE(writer.get_margin(), 8 * connection->read_progress().min_round_trip_time + 50ms);
+}
+
 TEST_F(SlowClientTest, SlowDeliveryMakesLaterVideoExpireSooner) {
   const Bytes video(100'000);
   MonotonicTime now;

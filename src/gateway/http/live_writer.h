@@ -35,7 +35,8 @@ class LiveWriter {
 
   // Removes the acknowledged slices, and returns whether the line has room.
   bool update_progress(MonotonicTime now, const TcpProgress& progress);
-  void check_deadline(MonotonicTime now, MonotonicTime capture_time);
+  [[nodiscard]] Duration get_peak_delay(MonotonicTime now) const;
+  void check_deadline(MonotonicTime now, MonotonicTime start_time, MonotonicTime capture_time);
 
   HttpConnection& connection_;
   std::function<MonotonicTime()> get_now_;
