@@ -109,7 +109,7 @@ std::vector<fs::path> find_provisioned_terrain(const fs::path& output_directory)
   for (GatewayId gateway = 0; gateway <= kMaxGatewayIndex; ++gateway) {
     const fs::path path =
         output_directory / "nodes" / make_directory_name({Role::kGateway, gateway}) / kTerrainFileName;
-    if (fs::exists(path)) return {path};
+    if (fs::exists(path) && !fs::is_empty(path)) return {path};
   }
   return {};
 }
@@ -128,7 +128,8 @@ void write_terrain_files(const Plan& plan, const fs::path& nodes_directory,
     const fs::path path = nodes_directory / make_directory_name(site.id) / kTerrainFileName;
     if (site.id.role != Role::kGateway || has_content(path, content)) continue;
     record_change(site.id);
-    plan.terrain ? write_text_file(path, content) : static_cast<void>(fs::remove(path));
+    // An empty file replaces the host's, which copying the directory would not delete.
+    write_text_file(path, content);
   }
 }
 

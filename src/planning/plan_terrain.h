@@ -26,7 +26,7 @@ void apply_terrain(Plan& plan, std::span<const std::filesystem::path> paths);
 // The terrain that an earlier run of `provision` has given the gateways; empty if there is none.
 std::vector<std::filesystem::path> find_provisioned_terrain(const std::filesystem::path& output_directory);
 
-// Writes or removes each gateway's terrain file, after calling `record_change` if it differs. Requires the sites'
+// Writes or empties each gateway's terrain file, after calling `record_change` if it differs. Requires the sites'
 // permanent IDs.
 void write_terrain_files(const Plan& plan, const std::filesystem::path& nodes_directory,
                          const std::function<void(NodeId)>& record_change);

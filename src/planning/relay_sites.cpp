@@ -10,7 +10,7 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxResultCount = 5;
-// For each kind of gain. Each costs a linear program.
+// For each kind of gain.
 constexpr std::size_t kShortlistSize = 5;
 // One summit is tried in each block, of which a radio's range spans this many.
 constexpr double kBlocksPerRange = 8;
@@ -197,26 +197,29 @@ void select_spaced(std::span<const Candidate> sorted, std::size_t count, double 
   }
 }
 
-void measure_gains(Plan plan, const Routes& old_routes, const LoadCase& worst_case, RelaySite& relay,
-                   Position position) {
-  const std::vector<bool> was_dependent = mark_dependent_cameras(plan, old_routes);
+Plan add_relay(Plan plan, const Candidate& relay) {
   const auto index = static_cast<std::uint32_t>(plan.sites.size());
   PlannedSite site{{.id = {Role::kRelay, static_cast<std::uint32_t>(plan.count_sites(Role::kRelay))},
-                    .position = position,
+                    .position = relay.projected_position,
                     .geographic_position = relay.position,
                     .neighbors = relay.neighbors}};
   site.rate_mbit_s = plan.settings.rate_mbit_s;
   plan.sites.push_back(std::move(site));
   for (const std::uint32_t neighbor : relay.neighbors) plan.sites[neighbor].neighbors.push_back(index);
   plan.link_count += relay.neighbors.size();
+  return plan;
+}
+
+void count_cameras(const Plan& old_plan, const Routes& old_routes, Candidate& relay) {
+  const std::vector<bool> was_dependent = mark_dependent_cameras(old_plan, old_routes);
+  const Plan plan = add_relay(old_plan, relay);
   const Routes routes = find_routes(plan);
   const std::vector<bool> is_dependent = mark_dependent_cameras(plan, routes);
-  for (std::uint32_t camera = 0; camera < index; ++camera) {
+  for (std::uint32_t camera = 0; camera < old_plan.sites.size(); ++camera) {
     if (plan.sites[camera].id.role != Role::kCamera) continue;
     relay.connected_camera_count += routes.hop_counts[camera] && !old_routes.hop_counts[camera] ? 1 : 0;
     relay.protected_camera_count += was_dependent[camera] && !is_dependent[camera] ? 1 : 0;
   }
-  relay.load = find_bottlenecks(plan, std::span(&worst_case.failed_gateway, 1)).front().get_load();
 }
 
 }  // namespace
@@ -233,27 +236,43 @@ std::vector<RelaySite> rank_relay_sites(const Plan& plan, const PlanCheck& check
   const double spacing_m = kMinSpacing * plan.settings.range_m;
   std::vector<Candidate> candidates = find_summits(plan, routes);
   for (Candidate& candidate : candidates) candidate.estimates = estimator.estimate_gains(candidate);
-  std::vector<Candidate> shortlist;
-  for (std::size_t kind = 0; kind < 3; ++kind) {
+  const auto add_shortlist = [&](std::size_t kind, std::vector<Candidate>& shortlist) {
     const auto get_estimate = [&](const Candidate& candidate) { return candidate.estimates.at(kind); };
     std::ranges::stable_sort(candidates, std::greater{}, get_estimate);
+    const std::size_t first_index = shortlist.size();
     select_spaced({candidates.begin(), std::ranges::find(candidates, 0.0, get_estimate)}, kShortlistSize, spacing_m,
                   shortlist);
-  }
-  run_in_parallel(shortlist.size(), [&](std::size_t index) {
-    measure_gains(plan, routes, worst_case, shortlist[index], shortlist[index].projected_position);
-  });
-
+    for (Candidate& candidate : std::span(shortlist).subspan(first_index)) count_cameras(plan, routes, candidate);
+  };
   const double load = worst_case.bottleneck.get_load();
   const auto get_rank = [&](const Candidate& candidate) {
-    const auto relief = static_cast<std::size_t>(std::max(load - candidate.load, 0.0) / kLoadResolution);
+    const double gain = candidate.load > 0 ? std::max(load - candidate.load, 0.0) : 0;
+    const auto relief = static_cast<std::size_t>(gain / kLoadResolution);
     return std::array{candidate.connected_camera_count, load > check.max_load ? relief : 0,
                       candidate.protected_camera_count, relief};
   };
-  std::erase_if(shortlist, [&](const Candidate& candidate) { return std::ranges::max(get_rank(candidate)) == 0; });
-  std::ranges::stable_sort(shortlist, std::greater{}, get_rank);
-  std::vector<Candidate> best;
-  select_spaced(shortlist, kMaxResultCount, spacing_m, best);
+  const auto select_best = [&](std::vector<Candidate> shortlist) {
+    std::erase_if(shortlist, [&](const Candidate& candidate) { return std::ranges::max(get_rank(candidate)) == 0; });
+    std::ranges::stable_sort(shortlist, std::greater{}, get_rank);
+    std::vector<Candidate> selection;
+    select_spaced(shortlist, kMaxResultCount, spacing_m, selection);
+    return selection;
+  };
+
+  std::vector<Candidate> shortlist;
+  add_shortlist(0, shortlist);
+  add_shortlist(1, shortlist);
+  // Each load takes a linear program, so it is computed only for those that can be among the results.
+  shortlist = select_best(std::move(shortlist));
+  if (shortlist.size() < kMaxResultCount || (load > check.max_load && shortlist.back().connected_camera_count == 0))
+    add_shortlist(2, shortlist);
+  run_in_parallel(shortlist.size(), [&](std::size_t index) {
+    shortlist[index].load =
+        find_bottlenecks(add_relay(plan, shortlist[index]), std::span(&worst_case.failed_gateway, 1))
+            .front()
+            .get_load();
+  });
+  const std::vector<Candidate> best = select_best(std::move(shortlist));
   return {best.begin(), best.end()};
 }
 

@@ -11,13 +11,12 @@ LinkClearance check_link(const ElevationGrid& grid, const Antenna& from, const A
   const double rise_m =
       grid.find_elevation_m(to.position) + to.mast_m - viewpoint.get_elevation_m() - viewpoint.compute_drop_m(length_m);
   const double wavelength_m = kSpeedOfLightMPerNs / settings.frequency_ghz;
-  // A ridge lies between samples, so these are closer than the cells.
-  const int step_count = static_cast<int>(std::ceil(2 * length_m / viewpoint.get_step_m()));
   const Position direction{offset.x_m / length_m, offset.y_m / length_m};
   LinkClearance result = LinkClearance::kClear;
-  for (int step = 1; step < step_count; ++step) {
-    const double fraction = static_cast<double>(step) / step_count;
-    const double clearance_m = fraction * rise_m - viewpoint.find_height_m(direction, fraction * length_m);
+  double distance_m = 0;
+  while ((distance_m = viewpoint.find_next_crossing_m(direction, distance_m)) < length_m) {
+    const double fraction = distance_m / length_m;
+    const double clearance_m = fraction * rise_m - viewpoint.find_height_m(direction, distance_m);
     const double fresnel_radius_m = std::sqrt(wavelength_m * length_m * fraction * (1 - fraction));
     if (clearance_m < settings.fresnel_clearance * fresnel_radius_m) return LinkClearance::kObstructed;
     if (std::isnan(clearance_m)) result = LinkClearance::kUnknown;
@@ -32,10 +31,11 @@ std::optional<Sightline> find_sightline(const Viewpoint& viewpoint, GeographicPo
   const Position direction = make_direction(bearing_deg);
   const double ground_m = viewpoint.find_height_m(direction, distance_m);
   if (std::isnan(ground_m)) return std::nullopt;
-  const double step_m = viewpoint.get_step_m();
+  const double end_m = distance_m - kOwnCellStepCount * viewpoint.get_step_m();
   double visible_m = ground_m;
-  for (int step = 1; step <= distance_m / step_m - kOwnCellStepCount; ++step)
-    visible_m = std::fmax(visible_m, viewpoint.find_height_m(direction, step * step_m) * distance_m / (step * step_m));
+  double crest_m = 0;
+  while ((crest_m = viewpoint.find_next_crossing_m(direction, crest_m)) <= end_m)
+    visible_m = std::fmax(visible_m, viewpoint.find_height_m(direction, crest_m) * distance_m / crest_m);
   if (visible_m - ground_m <= kGroundToleranceM) visible_m = ground_m;
   return Sightline{distance_m, bearing_deg, visible_m - ground_m,
                    std::atan2(visible_m, distance_m) / kRadiansPerDegree};

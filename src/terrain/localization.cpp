@@ -7,8 +7,9 @@ namespace {
 
 // The radius, in standard deviations, that holds 95% of a two-dimensional normal distribution.
 constexpr double kConfidenceScale = 2.448;
-// Of an elevation model's heights, including the canopy and the survey of the mast.
+// Of an elevation model's heights. Nearer to the camera than kCorrelationM, its own elevation shares the error.
 constexpr double kHeightSigmaM = 5;
+constexpr double kCorrelationM = 500;
 constexpr double kMaxDistanceM = 80'000;
 // On each side of the observed bearing.
 constexpr int kRayCount = 24;
@@ -26,18 +27,20 @@ struct RayMatch {
 // Accepts errors up to `max_error` standard deviations.
 RayMatch match_ray(const Viewpoint& viewpoint, Position direction, const Observation& observation, double max_error) {
   const double expected = observation.elevation_deg * kRadiansPerDegree;
-  const double step_m = viewpoint.get_step_m() / 2;
   RayMatch match;
   double horizon = -std::numbers::pi / 2;
   double previous = horizon;
-  for (int step = 1; step * step_m <= kMaxDistanceM && !match.is_blocked; ++step) {
-    const double distance_m = step * step_m;
+  double distance_m = 0;
+  while (distance_m < kMaxDistanceM && !match.is_blocked) {
+    const double step_m = viewpoint.find_next_crossing_m(direction, distance_m) - distance_m;
+    distance_m += step_m;
     const double angle = std::atan(viewpoint.find_height_m(direction, distance_m) / distance_m);
     const double last_angle = std::exchange(previous, angle);
     if (!(angle > horizon)) continue;
     // This step's ground fills the angles from `horizon` to `angle`.
     const double error_angle = expected - std::clamp(expected, horizon, angle);
-    const double sigma = std::hypot(observation.elevation_sigma_deg * kRadiansPerDegree, kHeightSigmaM / distance_m);
+    const double sigma = std::hypot(observation.elevation_sigma_deg * kRadiansPerDegree,
+                                    kHeightSigmaM / std::max(distance_m, kCorrelationM));
     horizon = angle;
     match.is_blocked = angle > expected + max_error * sigma;
     const double error = std::abs(error_angle) / sigma;

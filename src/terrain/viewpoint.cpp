@@ -41,6 +41,18 @@ Position Viewpoint::project_position(GeographicPosition position) const {
   return offset;
 }
 
+double Viewpoint::find_next_crossing_m(Position direction, double distance_m) const {
+  // The previous step has ended about on a line, since the ray curves in the grid.
+  constexpr double kMinAdvance = 0.03;
+  const auto find_step_m = [](double index, double rate) {
+    const double forward_index = rate < 0 ? -index : index;
+    return (std::ceil(forward_index + kMinAdvance) - forward_index) / std::abs(rate);
+  };
+  const GridPoint point = find_point(direction, distance_m);
+  return distance_m + std::min(find_step_m(point.column, direction.x_m * longitude_deg_per_m_ * columns_per_degree_),
+                               find_step_m(point.row, -direction.y_m * latitude_deg_per_m_ * rows_per_degree_));
+}
+
 GeographicPosition Viewpoint::get_position(Position offset) const {
   const auto [north_deg, east_deg] = compute_angles(offset);
   return {position_.latitude + north_deg, std::remainder(position_.longitude + east_deg, 360)};

@@ -22,7 +22,7 @@ class Viewpoint {
 
   // Above sea level. NaN outside the terrain.
   [[nodiscard]] double get_elevation_m() const { return elevation_m_; }
-  // Between samples that miss no cell.
+  // The shorter side of a cell.
   [[nodiscard]] double get_step_m() const { return step_m_; }
   [[nodiscard]] Position project_position(GeographicPosition position) const;
   [[nodiscard]] GeographicPosition get_position(Position offset) const;
@@ -32,12 +32,17 @@ class Viewpoint {
   // The height of the ground above this viewpoint's horizontal plane, in the direction of a unit vector. NaN if
   // unknown.
   [[nodiscard]] double find_height_m(Position direction, double distance_m) const {
-    const auto [north_deg, east_deg] = compute_angles({direction.x_m * distance_m, direction.y_m * distance_m});
-    const GridPoint point{point_.column + east_deg * columns_per_degree_, point_.row - north_deg * rows_per_degree_};
-    return grid_->interpolate_m(point) - elevation_m_ - compute_drop_m(distance_m);
+    return grid_->interpolate_m(find_point(direction, distance_m)) - elevation_m_ - compute_drop_m(distance_m);
   }
+  // Where a ray next crosses the centers of a column or a row after `distance_m`. Every crest lies at such a crossing,
+  // so equal steps would miss it.
+  [[nodiscard]] double find_next_crossing_m(Position direction, double distance_m) const;
 
  private:
+  [[nodiscard]] GridPoint find_point(Position direction, double distance_m) const {
+    const auto [north_deg, east_deg] = compute_angles({direction.x_m * distance_m, direction.y_m * distance_m});
+    return {point_.column + east_deg * columns_per_degree_, point_.row - north_deg * rows_per_degree_};
+  }
   // Relative to this viewpoint.
   [[nodiscard]] GeographicPosition compute_angles(Position offset) const {
     return {(offset.y_m - offset.x_m * offset.x_m * convergence_ / 2) * latitude_deg_per_m_,

@@ -141,7 +141,8 @@ TEST_F(PlanTerrainTest, ProvisionUsesTheClearLinksUntilTheTerrainIsDropped) {
   EXPECT_EQ(count_neighbors(), 1);
   provision("", "--no-terrain");
   EXPECT_EQ(count_neighbors(), 2);
-  EXPECT_FALSE(std::filesystem::exists(gateway_directory / kTerrainFileName));
+  EXPECT_TRUE(std::filesystem::is_empty(gateway_directory / kTerrainFileName));
+  EXPECT_THAT(provision("", ""), testing::Each(testing::Pair(testing::_, "none")));
 }
 
 }  // namespace

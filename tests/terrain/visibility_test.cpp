@@ -66,6 +66,17 @@ TEST(Sightline, GivesTheHeightThatARidgeHides) {
   EXPECT_FALSE(find_sightline(viewpoint, make_position(7000)));
 }
 
+TEST(Sightline, MissesNoCrestOfOneCell) {
+  const ElevationGrid grid =
+      make_grid([](double east_m, double /*north_m*/) { return std::abs(east_m - 2010) < 10 ? 160 : 100; });
+  for (const double east_m : {0, 7, 15, 22}) {
+    for (const double north_m : {0, 900, -2500}) {
+      const Viewpoint viewpoint(grid, make_position(east_m), 10);
+      EXPECT_NEAR(find_sightline(viewpoint, make_position(4020 - east_m, north_m)).value().hidden_height_m, 110, 4);
+    }
+  }
+}
+
 TEST(Localization, IntersectsAPlain) {
   const ElevationGrid plain = make_grid(make_ridge(0, 0));
   const Viewpoint viewpoint(plain, kOrigin, 300);
