@@ -206,7 +206,7 @@ paths:
           schema: {type: string, enum: [main, substream, best], default: main}
         - name: recording
           in: query
-          description: Does not give the camera a watched camera's priority.
+          description: Does not give the camera a watched camera's priority, and completes a late frame instead of resetting.
           schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/TransportStream"}
@@ -438,6 +438,114 @@ paths:
                   sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/terrain:
+    get:
+      operationId: getTerrain
+      summary: Describe the gateway's terrain; 404 no_terrain without one
+      responses:
+        "200":
+          description: Its extent, and the cameras' mounts
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  version: {type: string, description: Changes with the content.}
+                  cell_size_m: {type: number}
+                  south_deg: {type: number}
+                  west_deg: {type: number}
+                  north_deg: {type: number}
+                  east_deg: {type: number}
+                  cameras:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer}
+                        mast_m: {type: number}
+                        tilt_deg: {type: number, description: Of a fixed camera; positive is up.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/relief.png:
+    get:
+      operationId: getReliefTile
+      summary: Get a Web Mercator tile of the shaded relief
+      description: A browser caches it for a day, so add the terrain's version to the query.
+      parameters:
+        - {name: z, in: query, schema: {type: integer, minimum: 0, maximum: 20, default: 0}}
+        - {name: x, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: "y", in: query, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        "200":
+          description: 256 pixels square, and transparent outside the terrain
+          content:
+            image/png:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/sightlines:
+    get:
+      operationId: listSightlines
+      summary: Tell how much of a spot each camera in range could see
+      parameters:
+        - {name: latitude_deg, in: query, required: true, schema: {type: number}}
+        - {name: longitude_deg, in: query, required: true, schema: {type: number}}
+        - {name: range_km, in: query, schema: {type: number, maximum: 100, default: 20}}
+      responses:
+        "200":
+          description: The cameras, wherever they face
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  elevation_m: {type: integer, description: Of the spot.}
+                  cameras:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer}
+                        distance_m: {type: integer}
+                        bearing_deg: {type: number}
+                        elevation_deg: {type: number, description: Of the lowest visible point above the spot.}
+                        hidden_height_m: {type: integer, description: That point's height; 0 if the ground is visible.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/location:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    get:
+      operationId: locatePoint
+      summary: Find where a direction from the camera meets the ground; 422 no_position if it does not
+      parameters:
+        - {name: bearing_deg, in: query, required: true, description: Clockwise from true north., schema: {type: number}}
+        - {name: elevation_deg, in: query, required: true, description: Above the horizontal., schema: {type: number}}
+        - {name: bearing_sigma_deg, in: query, description: Its standard deviation., schema: {type: number, default: 1}}
+        - {name: elevation_sigma_deg, in: query, schema: {type: number, default: 1}}
+      responses:
+        "200":
+          description: The position, and a region that holds it with 95% confidence
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  latitude_deg: {type: number}
+                  longitude_deg: {type: number}
+                  distance_m: {type: integer}
+                  min_distance_m: {type: integer}
+                  max_distance_m: {type: integer}
+                  radius_m: {type: integer, description: The region's greatest distance from the position.}
+                  may_be_farther: {type: boolean, description: The errors allow a line above all known terrain.}
+                  region:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        latitude_deg: {type: number}
+                        longitude_deg: {type: number}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/relays:
     get:
       operationId: listRelays
@@ -557,20 +665,21 @@ components:
                   - 400: bad_request
                   - 401: unauthorized
                   - 403: forbidden, forbidden_origin
-                  - 404: not_found, unknown_camera, unknown_hold, no_footage, no_substream
+                  - 404: not_found, unknown_camera, unknown_hold, no_footage, no_substream, no_terrain
                   - 405: method_not_allowed
                   - 409: conflict, camera_held, superseded, not_steerable, steering_failed
                   - 413 for a body, 431 for a header: too_large
-                  - 422: unsupported_video
+                  - 422: unsupported_video, no_position
                   - 426: upgrade_required
                   - 429: too_many_logins, too_many_connections
                   - 500: internal_error
-                  - 503: unavailable, no_picture, busy, not_ready
+                  - 503: unavailable, no_picture, busy, not_ready, session_unverified
                   - 504: command_expired, command_unconfirmed
                 enum: [bad_request, too_large, unauthorized, forbidden, forbidden_origin, unknown_camera, not_found,
                        no_footage, method_not_allowed, conflict, upgrade_required, unsupported_video, too_many_logins,
                        too_many_connections, unknown_hold, unavailable, no_picture, no_substream, busy, not_ready, internal_error,
-                       not_steerable, camera_held, superseded, steering_failed, command_expired, command_unconfirmed]
+                       not_steerable, camera_held, superseded, steering_failed, command_expired, command_unconfirmed,
+                       session_unverified, no_terrain, no_position]
               message: {type: string}
     Text:
       description: Plain text

@@ -14,7 +14,14 @@ import jsonschema
 import yaml
 
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
-ARGUMENTS = {"begin": "2026-01-01T00:00:00Z", "end": "2026-01-01T00:00:02Z"}
+ARGUMENTS = {
+    "begin": "2026-01-01T00:00:00Z",
+    "end": "2026-01-01T00:00:02Z",
+    "latitude_deg": 39.51,
+    "longitude_deg": -120.25,
+    "bearing_deg": 0,
+    "elevation_deg": -5,
+}
 # By the path of the collection.
 CREATED_IDS = {}
 WEBSOCKET_HEADERS = {

@@ -14,6 +14,7 @@ using OpenApiTest = ServerFixture;
 TEST_F(OpenApiTest, DescriptionIsValidAndMatchesEveryRouteAndResponse) {
   config.directory.users = {{"dispatcher", AccessRole::kViewer, hash_password("password")}};
   start_cluster(2, 3);
+  write_plain(100);
   gateways[0]->add_steerable_camera({.camera = kCamera});
   std::vector<Block> blocks = make_blocks(20);
   archive_blocks(slice(blocks, 0, 3));

@@ -9,6 +9,7 @@
 #include "gateway/http/credentials.h"
 #include "gateway/http/utc_text.h"
 #include "runtime/text_file.h"
+#include "terrain/terrain_file.h"
 
 namespace ridgeline {
 
@@ -108,6 +109,11 @@ std::unique_ptr<TestGateway> ServerFixture::make_gateway(GatewayId index) {
   HttpConfig own_config = config;
   own_config.data_directory = get_path(fmt::format("gateway{}", index));
   return std::make_unique<TestGateway>(index, gateway_config_, own_config, addresses_);
+}
+
+void ServerFixture::write_plain(float mast_m) {
+  const ElevationGrid grid{{{39.55, -120.3}, 0.0005, 0.0005, 200, 200}, std::vector<std::int16_t>(40'000, 900)};
+  write_text_file(get_path("gateway0/terrain.bin"), encode_terrain_file(grid, {{kCamera, {mast_m}}}));
 }
 
 Endpoints ServerFixture::get_endpoints(const std::string& token) const {

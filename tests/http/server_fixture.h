@@ -66,6 +66,8 @@ class ServerFixture : public VideoFixture {
   std::vector<Block> make_blocks(int frame_count, const std::string& size = "160x96",
                                  const std::string& options = kH264);
   void archive_blocks(const std::vector<Block>& blocks);
+  // Gives gateway 0 a flat terrain around kCamera, on a mast of `mast_m`.
+  void write_plain(float mast_m);
   Hashes hash_video(const std::string& contents);
   // Returns the output, followed by the exit status. endpoints.json has the gateways and kViewerToken.
   std::string run_ridgeline(const std::string& arguments);

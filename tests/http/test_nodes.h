@@ -100,7 +100,7 @@ class TestGateway final : public NodeThread, private Observer {
   // `addresses` has the archive nodes and the gateways of higher index, and gains this one.
   TestGateway(GatewayId index, const GatewayConfig& config, const HttpConfig& http_config, AddressBook& addresses)
       : network_(loop, {{Role::kGateway, index}, kTestWiredKey, SocketAddress::parse("127.0.0.1:0"), addresses}),
-        server(make_http_server(loop, network_, http_config)),
+        server(make_http_server(loop, network_, http_config, http_config.data_directory / "terrain.bin")),
         gateway(make_context({Role::kGateway, index}, *server, *this), config,
                 [this](const NodeContext&, const MeshConfig&, CameraReceiver::Listener& listener) {
                   radio_listener = &listener;

@@ -8,6 +8,7 @@
 #include "gateway/http/tls_identity.h"
 #include "gateway/radio_thread/threaded_receiver.h"
 #include "runtime/program.h"
+#include "terrain/terrain_file.h"
 
 namespace ridgeline {
 namespace {
@@ -37,7 +38,8 @@ void run_gateway(NodeProcess& process) {
   const NodeConfig& config = process.get_config();
   WiredRuntime runtime(process, count_worker_threads());
   const std::unique_ptr<HttpServer> server =
-      make_http_server(runtime.get_loop(), runtime.get_network(), make_http_config(process));
+      make_http_server(runtime.get_loop(), runtime.get_network(), make_http_config(process),
+                       process.get_config_path().parent_path() / kTerrainFileName);
   NodeContext context = process.make_context();
   context.network = &process.get_platform().wrap_network(*server);
   IoThreads decoder_threads(count_worker_threads(), "decoder");

@@ -17,6 +17,7 @@ class NodeProcess {
   // `testbed_slot` is given by `ridgeline up`.
   NodeProcess(std::filesystem::path config_path, NodeConfig config, std::optional<std::size_t> testbed_slot);
 
+  [[nodiscard]] const std::filesystem::path& get_config_path() const { return config_path_; }
   [[nodiscard]] const NodeConfig& get_config() const { return config_; }
   [[nodiscard]] Platform& get_platform() const { return *platform_; }
   // Null for an archive node.

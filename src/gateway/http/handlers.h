@@ -122,6 +122,11 @@ Task<> handle_liveness(Exchange& exchange);
 Task<> handle_readiness(Exchange& exchange);
 Task<> handle_metrics(Exchange& exchange);
 
+Task<> handle_get_terrain(Exchange& exchange);
+Task<> handle_relief_tile(Exchange& exchange);
+Task<> handle_list_sightlines(Exchange& exchange);
+Task<> handle_locate(Exchange& exchange);
+
 Task<> handle_static_file(Exchange& exchange);
 
 }  // namespace ridgeline

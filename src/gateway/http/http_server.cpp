@@ -31,8 +31,8 @@ FleetReading read_fleet(Gateway& gateway, MonotonicTime now) {
 
 class Server final : public HttpServer {
  public:
-  Server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config)
-      : backbone_(backbone), state_(loop, config), threads_(config.io_thread_count) {
+  Server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config, const std::filesystem::path& terrain_path)
+      : backbone_(backbone), state_(loop, config, terrain_path), threads_(config.io_thread_count) {
     acceptor_ = make_acceptor(threads_.requests.list_executors().front(), config);
     const Tcp::endpoint endpoint = acceptor_->local_endpoint();
     const std::string host = endpoint.address().to_string();
@@ -156,9 +156,10 @@ void validate_http_config(const HttpConfig& config) {
   }
 }
 
-std::unique_ptr<HttpServer> make_http_server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config) {
+std::unique_ptr<HttpServer> make_http_server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config,
+                                             const std::filesystem::path& terrain_path) {
   validate_http_config(config);
-  return std::make_unique<Server>(loop, backbone, config);
+  return std::make_unique<Server>(loop, backbone, config, terrain_path);
 }
 
 }  // namespace ridgeline

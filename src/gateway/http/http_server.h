@@ -27,7 +27,8 @@ class HttpServer : public WiredNetwork {
 void validate_http_config(const HttpConfig& config);
 
 // Binds the listening socket. Throws ConfigError if `config` is invalid or unsafe, or the address cannot be bound.
-// `loop` and `backbone` must outlive the server.
-std::unique_ptr<HttpServer> make_http_server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config);
+// `loop` and `backbone` must outlive the server. `terrain_path` need not exist.
+std::unique_ptr<HttpServer> make_http_server(EventLoop& loop, WiredNetwork& backbone, const HttpConfig& config,
+                                             const std::filesystem::path& terrain_path = {});
 
 }  // namespace ridgeline

@@ -52,6 +52,18 @@ int get_integer_parameter(const ParsedRequest& request, const std::string& name,
   return value;
 }
 
+double get_number_parameter(const ParsedRequest& request, const std::string& name, double min, double max,
+                            std::optional<double> default_value) {
+  if (default_value && !request.find_parameter(name)) return *default_value;
+  const std::string text = request.find_parameter(name).value_or("");
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc{} || end != text.data() + text.size() || !(value >= min && value <= max)) {
+    throw make_bad_request(fmt::format(R"({} must be a number in [{}, {}], got "{}")", name, min, max, text));
+  }
+  return value;
+}
+
 bool get_boolean_parameter(const ParsedRequest& request, const std::string& name) {
   const std::string text = request.find_parameter(name).value_or("false");
   if (text != "true" && text != "false") {

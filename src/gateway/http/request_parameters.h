@@ -10,6 +10,9 @@ UtcTime get_utc_parameter(const ParsedRequest& request, const std::string& name)
 // From `begin` and `end`.
 FootageSpan get_range_parameters(const ParsedRequest& request);
 int get_integer_parameter(const ParsedRequest& request, const std::string& name, int default_value, int min, int max);
+// Required unless it has a default.
+double get_number_parameter(const ParsedRequest& request, const std::string& name, double min, double max,
+                            std::optional<double> default_value = std::nullopt);
 bool get_boolean_parameter(const ParsedRequest& request, const std::string& name);
 
 // The body must be a JSON object.

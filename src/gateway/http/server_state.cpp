@@ -19,8 +19,8 @@ std::string make_session_key(const std::string& token) { return make_ended_sessi
 
 }  // namespace
 
-ServerState::ServerState(EventLoop& event_loop, const HttpConfig& http_config)
-    : loop(event_loop), config(http_config), viewer_peers(event_loop) {
+ServerState::ServerState(EventLoop& event_loop, const HttpConfig& http_config, std::filesystem::path terrain_path)
+    : loop(event_loop), config(http_config), viewer_peers(event_loop), terrain(std::move(terrain_path)) {
   reload(config.directory);
 }
 

@@ -13,6 +13,7 @@
 #include "gateway/http/shared_response.h"
 #include "gateway/http/slot_pool.h"
 #include "gateway/http/stream_admission.h"
+#include "gateway/http/terrain_store.h"
 #include "gateway/http/tls_identity.h"
 #include "gateway/http/viewer_peers.h"
 
@@ -36,7 +37,7 @@ inline constexpr int kBulkNiceness = 5;
 class ServerState {
  public:
   // Throws ConfigError.
-  ServerState(EventLoop& event_loop, const HttpConfig& http_config);
+  ServerState(EventLoop& event_loop, const HttpConfig& http_config, std::filesystem::path terrain_path);
 
   // Also reads the TLS files. Throws ConfigError, and then changes nothing.
   void reload(HttpDirectory entries);
@@ -80,6 +81,7 @@ class ServerState {
   // Used on the protocol thread only.
   Gateway* gateway = nullptr;
   ViewerPeers viewer_peers;
+  TerrainStore terrain;
   ServerCounters counters;
   LoginLimiter login_limiter{config.limits.max_failed_logins_per_minute};
   SharedRecords records{config.data_directory};

@@ -41,6 +41,8 @@ export interface Camera {
   unsaved_bytes: number;
   pinned: boolean;
   has_substream: boolean;
+  /** The video source gives no clock reading. */
+  age_unverified?: boolean;
   /** Null for a fixed camera. */
   steering?: Steering | null;
 }
@@ -53,12 +55,44 @@ export interface Site {
   latitude_deg: number;
   longitude_deg: number;
   bearing_deg: number | null;
-  /** Only of a steerable camera, in Backend.sites. */
+  /** Only in Backend.sites. */
   tilt_deg?: number;
   field_of_view_deg: number | null;
   steerable?: boolean;
   /** Earlier pictures were taken from another position, or in another direction. */
   realigned_at?: string | null;
+}
+
+export interface Terrain {
+  version: string;
+  cell_size_m: number;
+  south_deg: number;
+  west_deg: number;
+  north_deg: number;
+  east_deg: number;
+  cameras: { id: number; tilt_deg: number }[];
+}
+
+export interface Sightline {
+  id: number;
+  /** Of the lowest point above the spot that the camera sees. */
+  elevation_deg: number;
+  hidden_height_m: number;
+}
+
+export interface Coordinates {
+  latitude_deg: number;
+  longitude_deg: number;
+}
+
+/** Where one camera's line of sight meets the terrain. */
+export interface GroundLocation extends Coordinates {
+  distance_m: number;
+  min_distance_m: number;
+  max_distance_m: number;
+  radius_m: number;
+  may_be_farther: boolean;
+  region: Coordinates[];
 }
 
 export interface Relay {
@@ -88,6 +122,7 @@ export interface ArchiveNode {
   reconciled: boolean;
   retention_shortened: boolean;
   oldest_footage_age_s: number;
+  disks?: { name: string; writable: boolean }[];
 }
 
 export interface GatewayStatus {
@@ -145,6 +180,7 @@ export interface RequestOptions {
   credentials?: "omit";
   /** The request outlives the page. */
   keepalive?: boolean;
+  cache?: "default";
   /** Replaces the default timeout. */
   signal?: AbortSignal;
 }
@@ -155,13 +191,21 @@ function throwUnreachable(): never {
 
 /** Throws ApiError unless the status is 2xx. */
 export async function sendRequest(url: string, options: RequestOptions = {}): Promise<Response> {
-  const { method, body, token, credentials, keepalive, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS) } = options;
+  const {
+    method,
+    body,
+    token,
+    credentials,
+    keepalive,
+    cache = "no-store",
+    signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  } = options;
   const response = await fetch(url, {
     method,
     credentials,
     body: body && JSON.stringify(body),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    cache: "no-store",
+    cache,
     signal,
     keepalive,
   }).catch(throwUnreachable);

@@ -14,8 +14,10 @@ import {
   REQUEST_TIMEOUT_MS,
   type RequestOptions,
   requestJson,
+  sendRequest,
   type Session,
   type Site,
+  type Terrain,
 } from "./api";
 import { GroupStore } from "./groups";
 import { endSession, listOrigins, session, suspendSession } from "./session";
@@ -44,11 +46,17 @@ export class Backend {
   readonly camerasById = computed(() => new Map(this.cameras.value?.map((camera) => [camera.id, camera])));
   /** A steerable camera's site has its widest field of view. Null until loaded. */
   readonly listedSites = signal<Site[] | null>(null);
+  /** Null if the gateway has none. It is loaded with the sites. */
+  readonly terrain = signal<Terrain | null>(null);
   /** On a slow line, the first pictures precede the cameras and the sites by seconds. */
   readonly areListsLoaded = computed(() => this.cameras.value !== null && this.listedSites.value !== null);
   /** A steerable camera's site has its current bearing and field of view. Empty until both lists are loaded. */
   readonly sites = computed<ReadonlyMap<string, Site>>(() => {
     const sites = indexByNode((this.cameras.value && this.listedSites.value) ?? []);
+    for (const { id, tilt_deg } of this.terrain.value?.cameras ?? []) {
+      const site = sites.get(`camera:${id}`);
+      if (site) sites.set(site.node, { ...site, tilt_deg });
+    }
     for (const { id, steering } of this.cameras.value ?? []) {
       const site = sites.get(`camera:${id}`);
       const { bearing_deg = null, field_of_view_deg = null, tilt_deg } = steering?.pose ?? {};
@@ -98,9 +106,7 @@ export class Backend {
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadCameras()),
       this.startPolling(STATUS_INTERVAL_MS, () => this.checkSession()),
       this.startPolling(GROUPS_INTERVAL_MS, () => this.groups.load()),
-      this.startPolling(SITES_INTERVAL_MS, async () => {
-        this.listedSites.value = (await this.callApi<{ sites: Site[] }>("sites")).sites;
-      }),
+      this.startPolling(SITES_INTERVAL_MS, () => this.loadSites()),
     ];
     return () => {
       clearInterval(timer);
@@ -213,6 +219,12 @@ export class Backend {
     });
   }
 
+  /** `query` must name the terrain's version, since the browser caches the tile. */
+  async loadReliefTile(query: string, signal: AbortSignal): Promise<Blob> {
+    const options = { token: this.session.token, cache: "default", signal } as const;
+    return (await sendRequest(this.makeUrl(`relief.png?${query}`), options)).blob();
+  }
+
   async setPinned(camera: number, isPinned: boolean): Promise<void> {
     await this.callApiWithFailover(`cameras/${camera}/pin`, { method: isPinned ? "PUT" : "DELETE" });
     await this.loadCameras();
@@ -257,6 +269,22 @@ export class Backend {
     batch(() => {
       this.cameras.value = cameras.sort((left, right) => nameCollator.compare(left.name, right.name));
       this.camerasLoadTimeMs.value = getNowMs();
+    });
+  }
+
+  private async loadSites(): Promise<void> {
+    const [{ sites }, terrain] = await Promise.all([
+      this.callApi<{ sites: Site[] }>("sites"),
+      // The console works without terrain.
+      this.callApi<Terrain>("terrain").catch((error: unknown) => {
+        if (hasErrorCode(error, "no_terrain")) return null;
+        if (hasErrorCode(error, "unreachable")) throw error;
+        return this.terrain.peek();
+      }),
+    ]);
+    batch(() => {
+      this.listedSites.value = sites;
+      if (terrain?.version !== this.terrain.peek()?.version) this.terrain.value = terrain;
     });
   }
 

@@ -17,6 +17,8 @@ export interface Span {
 
 export interface Footage {
   saved: Span[];
+  /** Footage with more holes than the archive lists. */
+  partial: Span[];
   /** Too few archive nodes answered to tell. */
   unavailable: Span[];
   /** The archive has confirmed that it holds nothing. */
@@ -41,12 +43,15 @@ export function formatSpanQuery(span: Span): string {
 export function parseFootage(reply: TimelineReply, range: Span): Footage {
   const footage: Footage = {
     saved: reply.spans.map(parseSpan),
-    unavailable: reply.unavailable.map(parseSpan),
+    partial: (reply.partial ?? []).map(parseSpan),
+    unavailable: reply.complete ? [] : reply.unavailable.map(parseSpan),
     gaps: [],
     estimated: (reply.estimated_dates ?? []).map(parseSpan),
     unchecked: (reply.unchecked_dates ?? reply.spans).map(parseSpan),
   };
-  const listed = [...footage.saved, ...footage.unavailable].sort((left, right) => left.beginUtcMs - right.beginUtcMs);
+  const listed = [...footage.saved, ...footage.partial, ...footage.unavailable].sort(
+    (left, right) => left.beginUtcMs - right.beginUtcMs,
+  );
   let beginUtcMs = range.beginUtcMs;
   for (const span of [...listed, { beginUtcMs: Infinity, endUtcMs: Infinity }]) {
     const endUtcMs = Math.min(span.beginUtcMs, range.endUtcMs);
@@ -57,11 +62,13 @@ export function parseFootage(reply: TimelineReply, range: Span): Footage {
 }
 
 /** `futureMs` is the length of the range's part after the present, if positive. */
-export function describeFootage({ saved, gaps, unavailable, estimated, unchecked }: Footage, futureMs: number): string {
+export function describeFootage(footage: Footage, futureMs: number): string {
+  const { saved, partial, gaps, unavailable, estimated, unchecked } = footage;
   const formatTotal = (spans: Span[]): string =>
     formatDuration(spans.reduce((sum, span) => sum + getDurationMs(span), 0));
   return [
-    saved.length > 0 ? `${formatTotal(saved)} of footage.` : unavailable.length === 0 && "No footage.",
+    saved.length > 0 ? `${formatTotal(saved)} of footage.` : unavailable.length + partial.length === 0 && "No footage.",
+    partial.length > 0 && `${formatTotal(partial)} of footage with many gaps.`,
     gaps.length > 0 && `${formatTotal(gaps)} missing in ${gaps.length} ${gaps.length === 1 ? "gap" : "gaps"}.`,
     unavailable.length > 0 && `The archive cannot confirm ${formatTotal(unavailable)}.`,
     estimated.length > 0 && `The times of ${formatTotal(estimated)} are estimates.`,

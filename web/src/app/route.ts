@@ -37,10 +37,14 @@ export function parseCameraIds(text: string): number[] {
 function parseBearings(text: string): Bearing[] | undefined {
   const bearings = new Map<number, Bearing>();
   for (const item of text.split(",")) {
-    const [, camera = NaN, bearingDeg = NaN, sigmaDeg = NaN] =
-      /^(\d{1,9}):([\d.]+):([\d.]+)$/.exec(item)?.map(Number) ?? [];
-    if (!(bearingDeg <= 360 && sigmaDeg > 0 && sigmaDeg < 90) || bearings.has(camera)) return;
-    bearings.set(camera, { camera, bearingDeg, sigmaDeg });
+    const [, camera = NaN, bearingDeg = NaN, sigmaDeg = NaN, angleDeg = NaN, elevationSigmaDeg = NaN] =
+      /^(\d{1,9}):([\d.]+):([\d.]+)(?::(-?[\d.]+):([\d.]+))?$/.exec(item)?.map(Number) ?? [];
+    const isSigma = (value: number): boolean => value > 0 && value < 90;
+    const hasElevation = item.split(":").length > 3;
+    if (!(bearingDeg <= 360 && isSigma(sigmaDeg)) || bearings.has(camera)) return;
+    if (hasElevation && !(Math.abs(angleDeg) <= 90 && isSigma(elevationSigmaDeg))) return;
+    const elevation = hasElevation && { elevation: { angleDeg, sigmaDeg: elevationSigmaDeg } };
+    bearings.set(camera, { camera, bearingDeg, sigmaDeg, ...elevation });
   }
   return bearings.size <= MAX_BEARING_COUNT ? [...bearings.values()] : undefined;
 }
@@ -85,8 +89,9 @@ export function parseRoute(hash: string): Route | InvalidRoute {
   return { view: "wall", cameras: cameras === null ? undefined : parseCameraIds(cameras) };
 }
 
-function formatBearing({ camera, bearingDeg, sigmaDeg }: Bearing): string {
-  return `${camera}:${bearingDeg.toFixed(2)}:${sigmaDeg.toFixed(2)}`;
+function formatBearing({ camera, bearingDeg, sigmaDeg, elevation }: Bearing): string {
+  const anglesDeg = [bearingDeg, sigmaDeg, ...(elevation ? [elevation.angleDeg, elevation.sigmaDeg] : [])];
+  return [camera, ...anglesDeg.map((angleDeg) => angleDeg.toFixed(2))].join(":");
 }
 
 export function formatRoute(route: Route): string {

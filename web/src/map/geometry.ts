@@ -1,5 +1,5 @@
 // A spherical Earth errs by under 0.5%, far less than a camera's surveyed bearing.
-import type { Site } from "../app/api";
+import type { Coordinates, Sightline, Site } from "../app/api";
 
 const EARTH_RADIUS_KM = 6371;
 export const RADIANS_PER_DEGREE = Math.PI / 180;
@@ -8,7 +8,7 @@ export const MAX_SPOT_DISTANCE_KM = 150;
 
 /** Of a picture's height to its width. */
 const PICTURE_ASPECT = 9 / 16;
-/** Sites have no elevation, so a spot is taken to lie between these heights relative to a hilltop camera. */
+/** Without terrain, a spot is taken to lie between these heights relative to a hilltop camera. */
 const SPOT_HEIGHTS_KM = { min: -1, max: 0.2 };
 
 export interface GeoPoint {
@@ -23,9 +23,11 @@ export interface Sighting {
   bearingDeg: number;
   /** The site has no bearing or no field of view, so the camera may face elsewhere. */
   isDirectionUnknown: boolean;
+  /** Undefined without terrain. */
+  sightline?: Sightline;
 }
 
-export const getPosition = (site: Site): GeoPoint => ({ lat: site.latitude_deg, lng: site.longitude_deg });
+export const getPosition = (site: Coordinates): GeoPoint => ({ lat: site.latitude_deg, lng: site.longitude_deg });
 
 /** Returns undefined unless `node` is a camera. */
 export function parseCameraNode(node: string): number | undefined {
@@ -68,16 +70,32 @@ export function subtractAngles(leftDeg: number, rightDeg: number): number {
   return ((leftDeg - rightDeg + 540) % 360) - 180;
 }
 
-/** Whether the picture's rows can hold a spot at `distanceKm`. A fixed camera is level. */
-function isInVerticalView({ tilt_deg = 0, field_of_view_deg }: Site, distanceKm: number): boolean {
+/** Whether the picture's rows can hold a spot at `distanceKm`, or `plumeHeightM` of smoke above it. */
+function isInVerticalView(
+  site: Site,
+  distanceKm: number,
+  sightline: Sightline | undefined,
+  plumeHeightM: number,
+): boolean {
+  const { tilt_deg = 0, field_of_view_deg } = site;
   const halfWidth = Math.tan((Math.min(field_of_view_deg ?? 180, 179) / 2) * RADIANS_PER_DEGREE);
   const [tilt, halfHeight] = [tilt_deg * RADIANS_PER_DEGREE, Math.atan(halfWidth * PICTURE_ASPECT)];
-  const { min, max } = SPOT_HEIGHTS_KM;
+  const min = sightline ? distanceKm * Math.tan(sightline.elevation_deg * RADIANS_PER_DEGREE) : SPOT_HEIGHTS_KM.min;
+  const max = sightline ? min + Math.max(plumeHeightM - sightline.hidden_height_m, 0) / 1000 : SPOT_HEIGHTS_KM.max;
   return tilt - halfHeight <= Math.atan2(max, distanceKm) && tilt + halfHeight >= Math.atan2(min, distanceKm);
 }
 
-/** Lists the cameras whose view cone holds `spot`, nearest first, and then those that may face it. Ignores terrain. */
-export function findSightings(sites: Iterable<Site>, spot: GeoPoint, rangeKm: number): Sighting[] {
+export const isHidden = (sightline: Sightline | undefined, plumeHeightM: number): boolean =>
+  sightline !== undefined && sightline.hidden_height_m > plumeHeightM;
+
+/** Lists the cameras whose view cone holds `spot`, hidden or not, nearest first, and then those that may face it. */
+export function findSightings(
+  sites: Iterable<Site>,
+  spot: GeoPoint,
+  rangeKm: number,
+  sightlines?: ReadonlyMap<number, Sightline>,
+  plumeHeightM = 0,
+): Sighting[] {
   const sightings: Sighting[] = [];
   for (const site of sites) {
     const camera = parseCameraNode(site.node);
@@ -86,10 +104,12 @@ export function findSightings(sites: Iterable<Site>, spot: GeoPoint, rangeKm: nu
     const isDirectionUnknown =
       site.field_of_view_deg === null || (site.bearing_deg === null && site.field_of_view_deg < 360);
     const offAxisDeg = Math.abs(subtractAngles(course.bearingDeg, site.bearing_deg ?? 0));
+    const sightline = sightlines?.get(camera);
     const isInView =
       isDirectionUnknown ||
-      (offAxisDeg <= (site.field_of_view_deg ?? 360) / 2 && isInVerticalView(site, course.distanceKm));
-    if (isInView && course.distanceKm <= rangeKm) sightings.push({ camera, ...course, isDirectionUnknown });
+      (offAxisDeg <= (site.field_of_view_deg ?? 360) / 2 &&
+        isInVerticalView(site, course.distanceKm, sightline, plumeHeightM));
+    if (isInView && course.distanceKm <= rangeKm) sightings.push({ camera, ...course, isDirectionUnknown, sightline });
   }
   return sightings.sort(
     (left, right) =>

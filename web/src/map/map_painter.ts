@@ -60,6 +60,8 @@ export interface Scene {
   sightingNodes: string[];
   bearings: Bearing[];
   fix?: Fix;
+  /** Holds `spot` with 95% confidence, if one camera has located it. */
+  region?: GeoPoint[];
 }
 
 export interface Point {
@@ -119,6 +121,7 @@ export class MapPainter {
     if (scene.diagnosis) this.paintDiagnosis(scene.diagnosis);
     this.paintSites();
     this.paintBearings();
+    if (scene.region) this.paintRegion(scene.region);
     if (scene.fix) this.paintFix(scene.fix);
     else if (scene.spot) this.paintSpot(this.viewport.project(scene.spot));
     this.paintLabels();
@@ -283,6 +286,20 @@ export class MapPainter {
     this.strokeLines(lines, COLORS.spot, 1.5);
   }
 
+  private paintRegion(corners: GeoPoint[]): void {
+    const { context } = this;
+    context.beginPath();
+    for (const { x, y } of corners.map((corner) => this.viewport.project(corner))) context.lineTo(x, y);
+    context.closePath();
+    this.fillUncertainty();
+  }
+
+  private fillUncertainty(): void {
+    Object.assign(this.context, { fillStyle: `${COLORS.spot}44`, strokeStyle: COLORS.spot, lineWidth: 1.5 });
+    this.context.fill();
+    this.context.stroke();
+  }
+
   private paintFix({ position, majorRadiusKm, minorRadiusKm, majorAxisDeg }: Fix): void {
     const { context, pixelsPerKm } = this;
     const center = this.viewport.project(position);
@@ -297,9 +314,7 @@ export class MapPainter {
       0,
       2 * Math.PI,
     );
-    Object.assign(context, { fillStyle: `${COLORS.spot}44`, strokeStyle: COLORS.spot, lineWidth: 1.5 });
-    context.fill();
-    context.stroke();
+    this.fillUncertainty();
     this.paintCircle(center, 3, COLORS.spot);
   }
 

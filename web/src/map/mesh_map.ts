@@ -8,6 +8,8 @@ const RELAY_HIT_RADIUS_PX = 0.6 * CAMERA_HIT_RADIUS_PX;
 /** With more sites in view, relays would take too many of the clicks that are meant for a spot. */
 const MAX_SITE_COUNT_FOR_RELAY_HITS = 400;
 const MAX_ZOOM = 17;
+/** Of a spot in the address. */
+const SPOT_ROUNDING_DEG = 1e-5;
 
 /** The optional tiles/metadata.json, with the keys of MBTiles metadata. */
 export interface BaseMap {
@@ -29,6 +31,8 @@ export class MeshMap {
   private readonly resizeObserver = new ResizeObserver(() => this.map.invalidateSize());
   private scene: Scene | null = null;
   private hasView = false;
+  /** The user has chosen the latest target on the map itself, which then must not move. */
+  private clickedTarget: MapTarget | null = null;
 
   constructor(container: HTMLElement, handleClick: (target: MapTarget) => void) {
     container.append(this.canvas);
@@ -45,7 +49,7 @@ export class MeshMap {
     leaflet.control.zoom({ position: "topright" }).addTo(this.map);
     leaflet.control.scale({ position: "bottomright" }).addTo(this.map);
     this.map.on("move resize", () => this.paint());
-    this.map.on("click", (event) => handleClick(this.findTarget(event)));
+    this.map.on("click", (event) => handleClick((this.clickedTarget = this.findTarget(event))));
     this.map.on("mousemove", (event) => {
       const target = this.findTarget(event);
       container.style.cursor = "node" in target ? "pointer" : "crosshair";
@@ -58,9 +62,8 @@ export class MeshMap {
     this.scene = scene;
     if (!this.hasView && scene.sites.size > 0) {
       this.hasView = true;
-      const bounds = leaflet.latLngBounds([...scene.sites.values()].map(getPosition));
       if (lastView) this.map.setView(lastView.center, lastView.zoom);
-      else this.map.fitBounds(bounds, { padding: [48, 48], maxZoom: 14 });
+      else this.showAllSites();
     }
     this.paint();
   }
@@ -68,6 +71,24 @@ export class MeshMap {
   addBaseMap({ format = "png", minzoom = 0, maxzoom = MAX_ZOOM }: BaseMap): void {
     const options = { minNativeZoom: Number(minzoom), maxNativeZoom: Number(maxzoom), minZoom: Number(minzoom) - 2 };
     leaflet.tileLayer(`tiles/{z}/{x}/{y}.${encodeURIComponent(format)}`, options).addTo(this.map);
+  }
+
+  /** Returns a function that removes it. */
+  addLayer(layer: leaflet.Layer): () => void {
+    layer.addTo(this.map);
+    return () => void layer.remove();
+  }
+
+  showAllSites(): void {
+    this.fitPoints([...(this.scene?.sites.values() ?? [])].map(getPosition));
+  }
+
+  /** Shows `spot` together with `otherPoints`, unless the user has just clicked it. */
+  showSpot(spot: GeoPoint, otherPoints: GeoPoint[]): void {
+    const clicked = this.clickedTarget && "spot" in this.clickedTarget && leaflet.latLng(this.clickedTarget.spot);
+    if (clicked && clicked.equals(spot, SPOT_ROUNDING_DEG)) return;
+    if (otherPoints.length > 0) this.fitPoints([spot, ...otherPoints]);
+    else this.revealPoint(spot);
   }
 
   revealPoint(point: GeoPoint): void {
@@ -79,6 +100,11 @@ export class MeshMap {
     this.resizeObserver.disconnect();
     this.map.remove();
     this.canvas.width = 0;
+  }
+
+  private fitPoints(points: GeoPoint[]): void {
+    if (this.hasView)
+      this.map.fitBounds(leaflet.latLngBounds(points), { padding: [48, 48], maxZoom: 14, animate: false });
   }
 
   private findTarget({ containerPoint, latlng }: leaflet.LeafletMouseEvent): MapTarget {

@@ -1,8 +1,8 @@
 // Bearings from pictures, and the position at which they cross.
-import type { Site } from "../app/api";
+import type { CameraPose, Site } from "../app/api";
 import { computeCourse, type GeoPoint, getPosition, movePoint, RADIANS_PER_DEGREE, subtractAngles } from "./geometry";
 
-/** The standard deviation assumed for a site's surveyed bearing. */
+/** The standard deviation assumed for a site's surveyed bearing and tilt. */
 const SURVEY_SIGMA_DEG = 1;
 /** The standard deviation of a click, as a fraction of the picture's width. */
 const CLICK_SIGMA = 0.005;
@@ -19,6 +19,8 @@ export interface Bearing {
   /** Clockwise from true north. */
   bearingDeg: number;
   sigmaDeg: number;
+  /** Above the horizontal. With terrain, it gives the distance. */
+  elevation?: { angleDeg: number; sigmaDeg: number };
 }
 
 export interface Pose {
@@ -36,9 +38,11 @@ export interface Fix {
   isInconsistent: boolean;
 }
 
-export function getPose(site: Site | undefined): Pose | undefined {
+/** Of a fixed camera. */
+export function getPose(site: Site | undefined): CameraPose | undefined {
   if (!site || site.bearing_deg === null || site.field_of_view_deg === null) return;
-  return { bearingDeg: site.bearing_deg, fieldOfViewDeg: site.field_of_view_deg };
+  const { bearing_deg, tilt_deg = 0, field_of_view_deg } = site;
+  return { bearing_deg, tilt_deg, field_of_view_deg, moving: false };
 }
 
 const computeTangent = (angleDeg: number): number => Math.tan(angleDeg * RADIANS_PER_DEGREE);
@@ -54,6 +58,29 @@ export function convertColumnToBearing(camera: number, pose: Pose, fraction: num
   // Barrel distortion puts a real lens between the two projections.
   const sigmaDeg = Math.hypot(SURVEY_SIGMA_DEG, CLICK_SIGMA * fieldOfViewDeg, (offsetDeg - linearDeg) / 2);
   return { camera, bearingDeg: (pose.bearingDeg + offsetDeg + 360) % 360, sigmaDeg };
+}
+
+/** The elevation of the point that is `right` and `up` picture widths from the center. */
+export function convertPointToElevation(
+  { tilt_deg, field_of_view_deg }: Pick<CameraPose, "tilt_deg" | "field_of_view_deg">,
+  right: number,
+  up: number,
+): Bearing["elevation"] {
+  const linearDeg = tilt_deg + up * field_of_view_deg;
+  const [tilt, scale] = [tilt_deg * RADIANS_PER_DEGREE, 2 * computeTangent(field_of_view_deg / 2)];
+  const sine = (Math.sin(tilt) + up * scale * Math.cos(tilt)) / Math.hypot(1, right * scale, up * scale);
+  const angleDeg = field_of_view_deg > MAX_RECTILINEAR_FIELD_DEG ? linearDeg : Math.asin(sine) / RADIANS_PER_DEGREE;
+  const sigmaDeg = Math.hypot(SURVEY_SIGMA_DEG, CLICK_SIGMA * field_of_view_deg, (angleDeg - linearDeg) / 2);
+  return Math.abs(angleDeg) < 90 ? { angleDeg, sigmaDeg } : undefined;
+}
+
+/** The level camera whose columns have the same bearings as the row `up` picture widths above the center. */
+export function computeLevelPose({ bearing_deg, tilt_deg, field_of_view_deg }: CameraPose, up: number): Pose {
+  if (field_of_view_deg > MAX_RECTILINEAR_FIELD_DEG)
+    return { bearingDeg: bearing_deg, fieldOfViewDeg: field_of_view_deg };
+  const [tilt, halfWidth] = [tilt_deg * RADIANS_PER_DEGREE, computeTangent(field_of_view_deg / 2)];
+  const forward = Math.cos(tilt) - 2 * up * halfWidth * Math.sin(tilt);
+  return { bearingDeg: bearing_deg, fieldOfViewDeg: (2 * Math.atan2(halfWidth, forward)) / RADIANS_PER_DEGREE };
 }
 
 /** The inverse of convertColumnToBearing. Returns undefined for a bearing outside the picture. */

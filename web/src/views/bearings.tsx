@@ -6,14 +6,16 @@ import { bearings, isBearingMode, setBearing } from "../app/bearing_set";
 import { formatRoute } from "../app/route";
 import { showToast } from "../app/toast";
 import { formatGeoPoint } from "../map/coordinates";
-import { RADIANS_PER_DEGREE } from "../map/geometry";
+import { getPosition } from "../map/geometry";
+import { isAnswered, useGroundLocation } from "../map/terrain_queries";
 import {
   type Bearing,
   computeFix,
+  computeLevelPose,
+  convertPointToElevation,
   convertBearingToColumn,
   convertColumnToBearing,
   getPose,
-  type Pose,
 } from "../map/triangulation";
 import { centerPoint, steeredCamera } from "../steering/commands";
 import { type PicturePose, picturePoses } from "../steering/picture_pose";
@@ -27,18 +29,14 @@ export const INCONSISTENT_FIX_TEXT = "The bearings disagree. They may not show t
 export const formatBearing = (bearing: Bearing): string =>
   `${bearing.bearingDeg.toFixed(1)}° ± ${(2 * bearing.sigmaDeg).toFixed(1)}°`;
 
+export const formatDistance = (distanceKm: number): string =>
+  distanceKm <= 0.99 ? `${10 * Math.ceil(100 * distanceKm)} m` : `${(Math.ceil(10 * distanceKm) / 10).toFixed(1)} km`;
+
 /** Returns NaN before the first picture. */
 function getAspectRatio(screen: Element | null): number {
   const media = screen?.firstElementChild;
   if (media instanceof HTMLVideoElement) return media.videoWidth / media.videoHeight;
   return media instanceof HTMLCanvasElement ? media.width / media.height : NaN;
-}
-
-/** The level camera whose columns have the same bearings as the row `up` picture widths above the center. */
-function computeLevelPose({ bearing_deg, tilt_deg, field_of_view_deg }: CameraPose, up: number): Pose {
-  const [tilt, halfWidth] = [tilt_deg * RADIANS_PER_DEGREE, Math.tan((field_of_view_deg / 2) * RADIANS_PER_DEGREE)];
-  const forward = Math.cos(tilt) - 2 * up * halfWidth * Math.sin(tilt);
-  return { bearingDeg: bearing_deg, fieldOfViewDeg: (2 * Math.atan2(halfWidth, forward)) / RADIANS_PER_DEGREE };
 }
 
 interface Props {
@@ -47,8 +45,8 @@ interface Props {
   recording?: Surface | null;
 }
 
-/** Returns the level pose of a picture, or why it gives no bearing. */
-function findLevelPose(backend: Backend, { camera, recording }: Props, pose: PicturePose, up = 0): Pose | string {
+/** Returns the pose of a picture, or why it gives no bearing. */
+function findPose(backend: Backend, { camera, recording }: Props, pose: PicturePose): CameraPose | string {
   const name = backend.getCameraName(camera);
   const site = backend.sites.value.get(`camera:${camera}`);
   if (!backend.areListsLoaded.value) return "The site list is still loading.";
@@ -58,7 +56,7 @@ function findLevelPose(backend: Backend, { camera, recording }: Props, pose: Pic
   }
   if (pose?.moving) return `${name} is moving in this picture.`;
   if (pose && Math.abs(pose.tilt_deg) > MAX_BEARING_TILT_DEG) return `${name} is tilted too far for a bearing.`;
-  if (pose) return computeLevelPose(pose, up);
+  if (pose) return pose;
   if (pose === null) return `The direction of ${name} is unknown in this picture.`;
   if (backend.camerasById.value.get(camera)?.steering) return `This picture is from before ${name} was steerable.`;
   return getPose(site) ?? `The site list gives no bearing or no field of view for ${name}.`;
@@ -78,17 +76,23 @@ function BearingLayer(props: Props & { screen: Element; aspectRatio: number; pos
   const bearing = bearings.value.find((other) => other.camera === camera);
   const isActive = isBearingMode.value || steeredCamera.value === camera;
   if (!bearing && !isActive) return null;
-  const pose = findLevelPose(backend, props, props.pose);
-  const column = bearing && typeof pose !== "string" ? convertBearingToColumn(pose, bearing.bearingDeg) : undefined;
+  const pose = findPose(backend, props, props.pose);
+  const column =
+    bearing && typeof pose !== "string"
+      ? convertBearingToColumn(computeLevelPose(pose, 0), bearing.bearingDeg)
+      : undefined;
   const handleClick = (event: TargetedMouseEvent<HTMLElement>): void => {
     event.preventDefault();
     const { left, top, width, height } = event.currentTarget.getBoundingClientRect();
     const [fraction, up] = [(event.clientX - left) / width, (top + height / 2 - event.clientY) / width];
     const picturePose = picturePoses.get(screen);
-    const levelPose = findLevelPose(backend, props, picturePose, up);
+    const clickedPose = findPose(backend, props, picturePose);
     if (!isBearingMode.value && picturePose) centerPoint(backend, camera, picturePose, fraction - 0.5, up);
-    else if (typeof levelPose === "string") showToast(levelPose);
-    else setBearing(camera, convertColumnToBearing(camera, levelPose, fraction));
+    else if (typeof clickedPose === "string") showToast(clickedPose);
+    else {
+      const taken = convertColumnToBearing(camera, computeLevelPose(clickedPose, up), fraction);
+      setBearing(camera, { ...taken, elevation: convertPointToElevation(clickedPose, fraction - 0.5, up) });
+    }
   };
   return (
     <div class="bearing-overlay" style={{ "--aspect-ratio": aspectRatio }}>
@@ -99,11 +103,19 @@ function BearingLayer(props: Props & { screen: Element; aspectRatio: number; pos
   );
 }
 
+function describeNextStep(backend: Backend, bearingCount: number): string {
+  if (!backend.terrain.value) return "Click the base of the smoke in two or more cameras.";
+  return bearingCount === 0 ? "Click the base of the smoke." : "A second camera makes the position more exact.";
+}
+
 export function BearingBar(): JSX.Element | null {
   const backend = useBackend();
+  const location = useGroundLocation(isBearingMode.value ? bearings.value : []);
   if (!isBearingMode.value) return null;
   const fix = computeFix(bearings.value, backend.sites.value);
   const problem = fix instanceof Error ? describeError(fix) : fix.isInconsistent && INCONSISTENT_FIX_TEXT;
+  const crossing = fix instanceof Error || problem ? undefined : fix.position;
+  const position = isAnswered(location) ? getPosition(location) : crossing;
   return (
     <div class="toolbar bearing-bar">
       {bearings.value.map(({ camera, bearingDeg }) => (
@@ -111,11 +123,12 @@ export function BearingBar(): JSX.Element | null {
           {backend.getCameraName(camera)} {bearingDeg.toFixed(1)}° ×
         </button>
       ))}
-      {bearings.value.length < 2 && <span class="muted">Click the base of the smoke in two or more cameras.</span>}
+      {bearings.value.length < 2 && <span class="muted">{describeNextStep(backend, bearings.value.length)}</span>}
       {bearings.value.length >= 2 && problem && <span class="error">{problem}</span>}
       {bearings.value.length > 0 && (
         <a href={formatRoute({ view: "map", bearings: bearings.value })} onClick={() => (isBearingMode.value = false)}>
-          Show {fix instanceof Error || problem ? "" : formatGeoPoint(fix.position)} on the map
+          Show {position && formatGeoPoint(position)}{" "}
+          {isAnswered(location) && `± ${formatDistance(location.radius_m / 1000)}`} on the map
         </a>
       )}
     </div>

@@ -28,7 +28,7 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
   useEffect(() => {
     setSummary("");
     setFailure(null);
-    const range = parseRange(rangeText);
+    const range = parseRange(rangeText, props.range.beginUtcMs, backend.getUtcMs());
     if (range instanceof Error) return;
     let isCurrent = true;
     const nowUtcMs = backend.getUtcMs();
@@ -36,12 +36,12 @@ export function ExportDialog(props: { camera: number; range: Span; onClose: () =
       .then((footage) => describeFootage(footage, range.endUtcMs - Math.max(range.beginUtcMs, nowUtcMs)), describeError)
       .then((text) => isCurrent && setSummary(text));
     return () => (isCurrent = false);
-  }, [backend, camera, rangeText]);
+  }, [backend, camera, rangeText, props.range]);
 
   const isArchiveIncomplete = hasErrorCode(failure, "unavailable");
   const handleSubmit = (event: Event): void => {
     event.preventDefault();
-    const range = parseRange(rangeText);
+    const range = parseRange(rangeText, props.range.beginUtcMs, backend.getUtcMs());
     if (range instanceof Error) {
       setFailure(range);
       return;

@@ -5,7 +5,7 @@ import { type Backend, useBackend } from "../app/backend";
 import { insertGroup } from "../app/groups";
 import { useShortcuts } from "../app/hooks";
 import { navigateTo } from "../app/navigation";
-import { showError, showToast } from "../app/toast";
+import { showError, showToast, toast } from "../app/toast";
 import { replacedWall, replaceWall, wall } from "../app/wall";
 
 const SHORTCUT_COUNT = 9;
@@ -39,7 +39,12 @@ export function GroupList(): JSX.Element {
       return current.toSpliced(group ? index : current.length, 1, ...(next ? [next] : []));
     });
     const { group, index } = removed;
-    if (!group) return;
+    if (!group) {
+      // The confirmation must not take away an Undo.
+      const { text = "", undo } = toast.peek() ?? {};
+      if (next) showToast(`Saved the group ${name}. ${undo ? text : ""}`, undo);
+      return;
+    }
     const isKept = (other: Group): boolean => !next || other.name !== name || !isSameWall(other.cameras, next.cameras);
     const restoreGroup = (current: Group[]): Group[] => insertGroup(current.filter(isKept), group, index);
     showToast(`${verb} the group ${name}.`, () => void store.update(restoreGroup).catch(showError));
@@ -47,7 +52,11 @@ export function GroupList(): JSX.Element {
   const handleSubmit = (event: Event): void => {
     event.preventDefault();
     const name = newName.trim();
-    changeGroup(name, { name, cameras }, "Replaced").then(() => setNewName(""), showError);
+    setNewName("");
+    changeGroup(name, { name, cameras }, "Replaced").catch((error: unknown) => {
+      setNewName((typed) => typed || name);
+      showError(error);
+    });
   };
 
   const unsaved = replacedWall.value;

@@ -71,6 +71,8 @@ function Clock(): JSX.Element {
 function describeArchiveNode(node: ArchiveNode): string | null {
   if (!node.up) return "down";
   if (!node.writable) return "cannot write";
+  const failedDisks = node.disks?.filter((disk) => !disk.writable).map((disk) => disk.name) ?? [];
+  if (failedDisks.length > 0) return `cannot write to ${failedDisks.join(", ")}`;
   if (!node.reconciled) return "catching up";
   return node.retention_shortened ? "full, so it deletes the oldest footage early" : null;
 }

@@ -28,6 +28,7 @@ const SHORTCUTS: Record<string, [keys: string, action: string][]> = {
     ["[ ]", "Start or end the selection here"],
     ["E H C", "Export, hold, copy a link"],
     ["A P T", "Add to the wall, pin, steer"],
+    ["← ↑ → ↓", "While steering, pan and tilt"],
     ["Esc", "Clear the selection, or go back"],
   ],
 };

@@ -55,6 +55,7 @@ export function HoldList(props: {
       return;
     backend
       .callApiWithFailover(`holds/${encodeURIComponent(id)}`, { method: "DELETE" })
+      .then(() => showToast(`Released the hold "${name}".`))
       // Someone else has released an unknown hold.
       .catch((failure: unknown) => !hasErrorCode(failure, "unknown_hold") && showError(failure))
       .finally(onChange);
@@ -109,7 +110,7 @@ export function HoldDialog({ camera, range: initialRange, onChange, onClose }: D
   const otherCameras = (wall.value ?? []).filter((id) => id !== camera);
 
   const createHold = async (): Promise<void> => {
-    const range = parseRange(rangeText);
+    const range = parseRange(rangeText, initialRange.beginUtcMs, backend.getUtcMs());
     if (range instanceof Error) throw range;
     const cameras = includesWall ? [camera, ...otherCameras] : [camera];
     const [begin, end] = [range.beginUtcMs, range.endUtcMs].map((utcMs) => new Date(utcMs).toISOString());
@@ -122,7 +123,7 @@ export function HoldDialog({ camera, range: initialRange, onChange, onClose }: D
     if (isOpen.current) onClose();
   };
   const handleFailure = (error: unknown): void => {
-    if (isOpen.current) setMessage(describeError(error));
+    if (isOpen.current) setMessage(describeError(error).replace(/^Name\b/, "Incident"));
     else if (session.peek() === backend.session)
       alert(`The hold "${name.trim()}" is not confirmed. ${describeError(error)}`);
   };

@@ -10,26 +10,21 @@ import { DELAY_THRESHOLDS_MS, diagnoseRoute } from "../map/diagnosis";
 import {
   findSightings,
   findSiteDistanceKm,
+  type GeoPoint,
   getPosition,
+  isHidden,
   isRemovedCamera,
   MAX_SPOT_DISTANCE_KM,
   parseCameraNode,
 } from "../map/geometry";
 import { COLORS, type Layers, LINK_THRESHOLDS, LOAD_THRESHOLDS, type Scene } from "../map/map_painter";
 import { type BaseMap, MeshMap } from "../map/mesh_map";
+import { ReliefLayer } from "../map/relief_layer";
+import { isAnswered, useGroundLocation, useSightlines } from "../map/terrain_queries";
 import { computeFix } from "../map/triangulation";
 import { formatPercent } from "./camera_details";
-import {
-  AimPanel,
-  CameraPanel,
-  FaultPanel,
-  FixPanel,
-  NodePanel,
-  rangeKm,
-  RemoteSpotPanel,
-  SpotForm,
-  SpotPanel,
-} from "./map_panels";
+import { CameraPanel, FaultPanel, NodePanel } from "./map_panels";
+import { AimPanel, FixPanel, plumeHeightM, rangeKm, RemoteSpotPanel, SpotForm, SpotPanel } from "./spot_panels";
 
 const LAYER_LABELS: Record<keyof Layers, string> = { cones: "View cones", links: "Links", routes: "Live routes" };
 const layers = createUserSignal<Layers>({ cones: true, links: true, routes: true });
@@ -48,9 +43,15 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
   const fixResult = computeFix(bearings, sites);
   const fix = fixResult instanceof Error ? undefined : fixResult;
   const siteDistanceKm = typedSpot ? findSiteDistanceKm(sites.values(), typedSpot) : 0;
-  const spot = siteDistanceKm > MAX_SPOT_DISTANCE_KM ? undefined : (typedSpot ?? fix?.position);
+  const location = useGroundLocation(bearings);
+  const position = isAnswered(location) ? getPosition(location) : fix?.position;
+  const spot = siteDistanceKm > MAX_SPOT_DISTANCE_KM ? undefined : (typedSpot ?? position);
+  const answer = useSightlines(spot, rangeKm.value);
+  const sightlines = isAnswered(answer) ? answer : undefined;
+  const isSpotReady = spot !== undefined && sites.size > 0 && answer !== "loading";
   const sitesInService = [...sites.values()].filter((site) => !isRemovedCamera(site.node, cameras));
-  const sightings = spot ? findSightings(sitesInService, spot, rangeKm.value) : [];
+  const facing = isSpotReady ? findSightings(sitesInService, spot, rangeKm.value, sightlines, plumeHeightM.value) : [];
+  const sightings = facing.filter(({ sightline }) => !isHidden(sightline, plumeHeightM.value));
   const scene: Scene = {
     ...{
       sites,
@@ -64,13 +65,14 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
       layers: layers.value,
       rangeKm: rangeKm.value,
     },
+    region: isAnswered(location) ? location.region.map(getPosition) : undefined,
     diagnosis: camera && diagnoseRoute(camera, [...cameras.values()], relays),
     sightingNodes: sightings.slice(0, MAX_WALL_SIZE).map((sighting) => `camera:${sighting.camera}`),
   };
   return (
     <main class="split">
       <div class="map-area">
-        <MapCanvas scene={scene} />
+        <MapCanvas scene={scene} isSpotReady={isSpotReady} />
         {sites.size === 0 && (
           <p class="empty">{isLoaded ? "The gateway's configuration lists no sites." : "Loading…"}</p>
         )}
@@ -79,9 +81,12 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
       <aside class="panel">
         <SpotForm spot={typedSpot} />
         {typedSpot && !spot && <RemoteSpotPanel spot={typedSpot} distanceKm={siteDistanceKm} />}
-        {bearings.length > 0 && sites.size > 0 && <FixPanel bearings={bearings} fix={fixResult} />}
-        {spot && <AimPanel spot={spot} sightings={sightings} />}
-        {spot && sites.size > 0 && <SpotPanel sightings={sightings} />}
+        {bearings.length > 0 && sites.size > 0 && <FixPanel bearings={bearings} fix={fixResult} location={location} />}
+        {answer === "loading" && <p class="muted">Checking the terrain…</p>}
+        {isSpotReady && <AimPanel {...{ spot, sightings, sightlines }} />}
+        {isSpotReady && (
+          <SpotPanel sightings={sightings} hiddenCount={facing.length - sightings.length} sightlines={answer} />
+        )}
         {camera && <CameraPanel key={camera.id} camera={camera} />}
         {isLoaded && node && !camera && <NodePanel node={node} />}
         {isLoaded && !backend.areCamerasOutdated.value && !typedSpot && !node && bearings.length === 0 && (
@@ -92,7 +97,8 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
   );
 }
 
-function MapCanvas({ scene }: { scene: Scene }): JSX.Element {
+function MapCanvas({ scene, isSpotReady }: { scene: Scene; isSpotReady: boolean }): JSX.Element {
+  const backend = useBackend();
   const container = useRef<HTMLDivElement>(null);
   const map = useRef<MeshMap | null>(null);
   useLayoutEffect(() => {
@@ -109,15 +115,29 @@ function MapCanvas({ scene }: { scene: Scene }): JSX.Element {
     if (baseMap) map.current?.addBaseMap(baseMap);
   }, [baseMap]);
 
-  const site = scene.sites.get(scene.selectedNode ?? "");
-  const focus = useLatest(scene.spot ?? (site && getPosition(site)));
+  // The operator's own tiles show more than the relief.
+  const terrain = baseMap ? null : backend.terrain.value;
+  useLayoutEffect(
+    () => (terrain ? map.current?.addLayer(new ReliefLayer(terrain, backend.loadReliefTile.bind(backend))) : undefined),
+    [backend, terrain],
+  );
+
+  const latestScene = useLatest(scene);
   const hasSites = scene.sites.size > 0;
   useLayoutEffect(() => {
-    if (focus.current) map.current?.revealPoint(focus.current);
-  }, [focus, hasSites, scene.spot?.lat, scene.spot?.lng, scene.selectedNode]);
+    const { sites, spot, selectedNode = "", sightingNodes, bearings, region = [] } = latestScene.current;
+    const findPositions = (nodes: string[]): GeoPoint[] =>
+      nodes.flatMap((node) => sites.get(node) ?? []).map(getPosition);
+    const cameras = bearings.length > 0 ? bearings.map(({ camera }) => `camera:${camera}`) : sightingNodes;
+    if (spot && isSpotReady) map.current?.showSpot(spot, [...findPositions(cameras), ...region]);
+    for (const position of findPositions([selectedNode])) map.current?.revealPoint(position);
+  }, [latestScene, hasSites, isSpotReady, scene.spot?.lat, scene.spot?.lng, scene.selectedNode]);
   return (
     <>
       <div class="map" ref={container} aria-label="Map" />
+      <button class="show-all" onClick={() => map.current?.showAllSites()}>
+        All sites
+      </button>
       <span class="attribution muted">{baseMap?.attribution}</span>
     </>
   );

@@ -11,6 +11,8 @@ import { type Thumbnail, THUMBNAIL_LABEL_INTERVAL_MS } from "../video/thumbnail_
 import { BearingOverlay } from "./bearings";
 
 const LIVE_LABEL_INTERVAL_MS = 500;
+const UNVERIFIED_AGE_TEXT =
+  "The camera gives no clock reading, so its video may be late. Turn on its RTCP sender reports.";
 
 const roundAgeUp = (ageMs: number): number =>
   ageMs <= 9900 ? 100 * Math.ceil(ageMs / 100) : 1000 * Math.ceil(ageMs / 1000);
@@ -86,6 +88,7 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
   const recentGap = status.state === "live" && status.recentGap;
   const name = backend.getCameraName(camera);
   const holder = backend.camerasById.value.get(camera)?.steering?.holder;
+  const isAgeUnverified = status.ageMs !== null && backend.camerasById.value.get(camera)?.age_unverified;
   const isUnlisted = backend.cameras.value !== null && !backend.camerasById.value.has(camera);
   return (
     <div class="picture" data-camera={camera} data-state={status.state}>
@@ -114,6 +117,11 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
         {backend.camerasById.value.get(camera)?.pinned && <span class="tag">Pinned</span>}
         {holder && <span class="tag">{holder} is steering</span>}
         <span class="state">{STATE_LABELS[status.state]}</span>
+        {isAgeUnverified && (
+          <span class="unverified" title={UNVERIFIED_AGE_TEXT}>
+            age unverified
+          </span>
+        )}
         {status.ageMs !== null && (
           <span class="age" title="Time since this picture was captured">
             {formatDuration(roundAgeUp(status.ageMs))}

@@ -1,6 +1,6 @@
 import type { JSX } from "preact";
 import type { Span } from "../app/footage";
-import { formatTime, parseTime, SECOND_MS } from "../app/time_text";
+import { formatTime, parseTimeNear, SECOND_MS } from "../app/time_text";
 
 export interface RangeText {
   begin: string;
@@ -12,9 +12,11 @@ export function formatRange(range: Span): RangeText {
   return { begin: formatTime(range.beginUtcMs), end: formatTime(Math.ceil(range.endUtcMs / SECOND_MS) * SECOND_MS) };
 }
 
-export function parseRange(text: RangeText): Span | Error {
-  const [beginUtcMs, endUtcMs] = [parseTime(text.begin), parseTime(text.end)];
+/** A time of day is near `referenceUtcMs` for the start, and near the start for the end, which may be in the future. */
+export function parseRange(text: RangeText, referenceUtcMs: number, nowUtcMs: number): Span | Error {
+  const beginUtcMs = parseTimeNear(text.begin, referenceUtcMs, nowUtcMs);
   if (beginUtcMs instanceof Error) return beginUtcMs;
+  const endUtcMs = parseTimeNear(text.end, beginUtcMs, Infinity);
   if (endUtcMs instanceof Error) return endUtcMs;
   return endUtcMs > beginUtcMs ? { beginUtcMs, endUtcMs } : new Error("the end must be after the start");
 }

@@ -93,6 +93,11 @@ export function TimelineTrack({
       <svg>
         <rect class="background" width="100%" height={TRACK_HEIGHT_PX} />
         <path class="saved" d={formatPath(footage?.saved)} />
+        <pattern id="hatch" width={6} height={6} patternUnits="userSpaceOnUse" patternTransform="rotate(45)">
+          <rect class="saved" width={6} height={6} />
+          <rect class="gaps" width={2} height={6} />
+        </pattern>
+        <path class="partial" style={{ fill: "url(#hatch)" }} d={formatPath(footage?.partial, MIN_GAP_WIDTH_PX)} />
         <path class="unchecked" d={formatPath(footage?.unchecked)} />
         <path class="estimated" d={formatPath(footage?.estimated, MIN_GAP_WIDTH_PX)} />
         <path class="unavailable" d={formatPath(footage?.unavailable, MIN_GAP_WIDTH_PX)} />
@@ -115,6 +120,7 @@ export function TimelineTrack({
           {footage?.estimated.some(isHovered)
             ? ", estimated time"
             : footage?.unchecked.some(isHovered) && ", time may be an estimate"}
+          {footage?.partial.some(isHovered) && ", many gaps; zoom in to see them"}
           {hoveredGap && `, gap of ${formatDuration(getDurationMs(hoveredGap))}`}
         </span>
       )}
