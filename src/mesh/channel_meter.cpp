@@ -30,7 +30,8 @@ double count_seconds(Airtime airtime) { return std::chrono::duration<double>(air
 void ChannelMeter::CostWeight::add_sample(double expected_wait_s, double wait_s) {
   if (expected_wait_s <= 0) return;
   const double sample_weight = std::min(expected_wait_s, to_seconds(kSignificantWait));
-  ratio_sum_ += sample_weight * std::min(wait_s / expected_wait_s, kMaxWaitRatio) - ratio_sum_ / kWeightSampleCount;
+  ratio_sum_ += sample_weight * std::clamp(wait_s / expected_wait_s, -kMaxWaitRatio, kMaxWaitRatio) -
+                ratio_sum_ / kWeightSampleCount;
   sample_weight_sum_ += sample_weight - sample_weight_sum_ / kWeightSampleCount;
   weight_ = std::clamp(ratio_sum_ / sample_weight_sum_, 0.0, 1.0);
 }
@@ -70,10 +71,11 @@ void ChannelMeter::add_delay_sample(const Prediction& prediction, Duration wait,
       *idle_time += wait;
   }
   const double wait_s = to_seconds(std::clamp(wait - kWaitResolution, 0us, kMaxWait));
+  // Jitter delays every frame, so only the wait beyond the usual one can be due to the lost frames.
+  retries_.add_sample(count_seconds(kMaxRetryCount * lost_airtime), wait_s - wait_s_);
   wait_s_ += (wait_s - wait_s_) / kWaitSampleCount;
   access_.add_sample(prediction.access_delay_s, wait_s);
   reception_.add_sample(prediction.reception_delay_s, wait_s);
-  retries_.add_sample(count_seconds(kMaxRetryCount * lost_airtime), wait_s);
 }
 
 Duration ChannelMeter::get_backlog(MonotonicTime now) const {

@@ -37,11 +37,11 @@ constexpr Duration kWindowExcess = 15ms;
 constexpr int kWindowExcessFrameCount = 11;
 constexpr int kWindowSampleCount = 4;
 constexpr int kMinWindowFrameCount = 4;
-// A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
-constexpr Duration kMaxAckDelay = 30ms;
 // Below this reception rate, fades explain missing acks, and only frames that are sent blindly use the gaps between
 // them. Frames then load the window less.
 constexpr double kTypicalReceptionRate = 0.8;
+// Each frame loads the window by at least this, since a link can seem far faster than it is.
+constexpr Duration kMinFrameLoad = 50us;
 // A full window gives no sample of the ambient delay, so it drains after the longer of these, if frames wait this long.
 constexpr Duration kDrainInterval = 500ms;
 constexpr int kDrainRoundTripCount = 6;
@@ -109,8 +109,8 @@ bool ChannelScheduler::has_short_queue() const { return begin_time_ - overflow_t
 
 // The ambient delay lengthens the round trip, and is also part of the wait that the base window has lost twice.
 Airtime ChannelScheduler::compute_free_window() const {
-  const Airtime window =
-      std::max<Airtime>(base_window_ + 3 * ambient_delay_.get_delay(), kMinWindowFrameCount * frame_airtime_);
+  const Airtime window = std::max<Airtime>(base_window_ + 3 * ambient_delay_.get_delay(),
+                                           kMinWindowFrameCount * std::max<Airtime>(frame_airtime_, kMinFrameLoad));
   return (is_draining_ || begin_time_ > stall_time_ ? 0ns : window) - (total_airtime_ - departed_airtime_);
 }
 
@@ -143,7 +143,8 @@ ChannelScheduler::Reservation ChannelScheduler::reserve_airtime(MonotonicTime no
   if (!unconfirmed_receiver_) unconfirmed_receiver_ = aggregate.receiver;
   if (stall_time_ == kNever && unconfirmed_receiver_ != aggregate.receiver) stall_time_ = overdue_time_;
   const double share = std::min(1.0, aggregate.reception_rate / kTypicalReceptionRate);
-  total_airtime_ += std::chrono::ceil<Airtime>(airtime * std::max(share * share, meter_.get_retry_weight()));
+  total_airtime_ += std::chrono::ceil<Airtime>(std::max<Airtime>(airtime, kMinFrameLoad) *
+                                               std::max(share * share, meter_.get_retry_weight()));
   batch_budget_ -= airtime;
   return {prediction, total_airtime_, is_unloaded_};
 }
@@ -162,12 +163,10 @@ void ChannelScheduler::add_delay_sample(const Reservation& reservation, const De
   meter_.add_delay_sample(prediction, frame_airtime_ > min_frame_airtime_ ? error : wait, sample.lost_airtime);
   ambient_delay_.add_sample(wait, reservation.is_unloaded);
   round_trip_ = sample.round_trip;
-  // On a slow link, an ack waits behind the neighbor's frames.
-  const Duration max_ack_delay = std::max(kMaxAckDelay, std::chrono::ceil<Duration>(3 * frame_airtime_));
   const Duration excess =
       std::max(kWindowExcess, std::chrono::ceil<Duration>(kWindowExcessFrameCount * frame_airtime_));
-  const Duration window = (has_short_queue() ? 2 * kShortQueueBacklog : excess) + sample.round_trip -
-                          sample.excess_delay - 2 * (wait + std::max(0us, sample.ack_delay - max_ack_delay));
+  const Duration window =
+      (has_short_queue() ? 2 * kShortQueueBacklog : excess) + sample.round_trip - sample.excess_delay - 2 * wait;
   base_window_ += (std::max(window, -kMaxStallDuration / 2) - base_window_) / kWindowSampleCount;
 }
 

@@ -33,8 +33,6 @@ class ChannelScheduler {
     // The one-way delay beyond the link's least, and the time from sending the frame until the ack.
     Duration excess_delay{};
     Duration round_trip{};
-    // The longest wait in the neighbor.
-    Duration ack_delay{};
     // Of the frames that were lost from its batch.
     Airtime lost_airtime{};
   };

@@ -148,9 +148,10 @@ bool Forwarder::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
     return false;
   }
 
-  const std::size_t max_count = std::min(channel.begin_aggregate(neighbor.sender.get_model()),
-                                         std::min(kAckWindowSize - neighbor.sender.get_unacked_count(),
-                                                  link_retry_limit_ == 0 ? kMaxUnprotectedFrameCount : SIZE_MAX));
+  const std::size_t max_count =
+      std::min(std::max(channel.begin_aggregate(neighbor.sender.get_model()), neighbor.sender.get_min_aggregate_size()),
+               std::min(kAckWindowSize - neighbor.sender.get_unacked_count(),
+                        link_retry_limit_ == 0 ? kMaxUnprotectedFrameCount : SIZE_MAX));
   const bool is_congested =
       now - std::max(scheduler_.get_drop_time(), channel.get_overflow_time()) < kCongestionMarkDuration;
   boost::container::small_vector<PacketPointer, 32> packets;

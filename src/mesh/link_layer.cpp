@@ -295,7 +295,7 @@ void LinkLayer::send_ack(MonotonicTime now, Neighbor& neighbor) {
   AckFrame ack = neighbor.receiver.take_ack(now, listener_.make_advertisement(now, &neighbor));
   ++counters_.acks;
   send_control_frame(now, neighbor, ack);
-  if (ack.frame_airtime > 0ns) surveyor_.record_measurement(now, neighbor, ack.frame_airtime);
+  if (ack.frame_airtime > 0ns) surveyor_.record_measurement(now, neighbor, ack.frame_airtime, neighbors_);
   const Neighbor* via = needs_copy ? find_neighbor(*neighbor.common_neighbor) : nullptr;
   if (needs_copy && (!via || !via->is_responsive())) via = draw_common_neighbor(neighbor);
   if (!via) return;

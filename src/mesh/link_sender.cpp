@@ -24,6 +24,9 @@ constexpr double kMaxAckLossShare = 0.2;
 // packets that have already waited this long, on a radio with a lower access time.
 constexpr Duration kMinAckCopyWait = 25ms;
 constexpr Duration kMaxAckCopyAccessTime = 50us;
+// A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
+constexpr Duration kMaxAckDelay = 45ms;
+constexpr std::size_t kLateNeighborFrameCount = 4;
 // An ack waits for the CPU in the nodes at both ends, and behind a burst.
 constexpr int kTimeoutPerCpuDelay = 4;
 constexpr Duration kMaxTimeout = 600ms;
@@ -35,7 +38,7 @@ constexpr double kAwaitedProbeGain = 0.4;
 constexpr int kInverseProbeShare = 20;
 constexpr std::size_t kProbeBytes = 32;
 // While the radio is stalled, the interval is at least this fraction of the stall.
-constexpr int kInverseStallBackoff = 3;
+constexpr int kInverseStallBackoff = 2;
 // A withdrawn route takes far longer to return than its link. This keeps a dead neighbor's detection below 2 s.
 constexpr Duration kMaxLinkTimeoutExtension = 1s;
 
@@ -47,11 +50,12 @@ LinkSender::LinkSender(ChannelScheduler& channel, NodeState& node) : channel_(&c
   model_.assume_frame_airtime(channel.get_frame_airtime());
 }
 
-// A link that has been idle has no recent round trips, so the waits of its radio and its route count as well.
+// A link that has been idle has no recent round trips, so the waits of its radio and its route count as well. Where
+// frames are expensive, a first timeout causes only a probe, and the usual margin would add hundreds of milliseconds.
 Duration LinkSender::get_timeout() const {
-  return std::min(kMaxTimeout,
-                  std::max({model_.get_timeout(), model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait(),
-                            kTimeoutPerCpuDelay * node_.cpu_delay}));
+  const Duration timeout = are_frames_cheap() ? model_.get_timeout() : model_.get_short_timeout();
+  return std::min(kMaxTimeout, std::max({timeout, model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait(),
+                                         kTimeoutPerCpuDelay * node_.cpu_delay}));
 }
 
 bool LinkSender::has_long_timeout() const {
@@ -69,7 +73,12 @@ bool LinkSender::tolerates_fades() const {
 }
 
 bool LinkSender::can_send(MonotonicTime now) const {
-  return (!is_silent() || tolerates_fades()) && !is_window_full() && channel_->has_room(now, is_silent());
+  return (!is_silent() || tolerates_fades()) && !is_window_full() &&
+         (!is_neighbor_late_ || frames_.size() < kLateNeighborFrameCount) && channel_->has_room(now, is_silent());
+}
+
+std::size_t LinkSender::get_min_aggregate_size() const {
+  return node_.is_short_of_cpu_time() ? 2 * kLateNeighborFrameCount : 1;
 }
 
 bool LinkSender::needs_ack_copy(MonotonicTime now, std::span<const PacketPointer> packets) const {
@@ -128,7 +137,7 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack) {
   const bool echoes_data = resolved_count > 0 && ack.received[0] && !ack.answers_probe;
   const auto reservation =
       resolved_count > 0 ? frames_[resolved_count - 1].reservation : ChannelScheduler::Reservation{};
-  ChannelScheduler::DelaySample sample{.round_trip = timing.now - timing.echo_time, .ack_delay = ack.max_ack_delay};
+  ChannelScheduler::DelaySample sample{.round_trip = timing.now - timing.echo_time};
   sample.lost_airtime = resolve_frames(timing.now, ack, resolved_count);
   channel_->confirm_departure(reservation);
   sample.excess_delay = model_.add_one_way_delay(timing.now, timing.one_way_delay);
@@ -136,6 +145,7 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack) {
   const ChannelScheduler::Reservation probe{{timing.echo_time, timing.echo_time + probe_backlog_}};
   if (echoes_data || (is_silent() && is_up())) channel_->add_delay_sample(echoes_data ? reservation : probe, sample);
   if (!ack.is_indirect) {
+    is_neighbor_late_ = ack.max_ack_delay > kMaxAckDelay;
     // The timer runs for the oldest aggregate, which waited longest for this ack.
     const MonotonicTime departure_time = echoes_data ? reservation.prediction.departure_time : timing.echo_time;
     model_.add_round_trip(timing.now, sample.round_trip - ack.min_ack_delay);

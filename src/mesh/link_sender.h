@@ -73,6 +73,8 @@ class LinkSender {
 
   // Whether an aggregate may leave on this link in the present batch.
   [[nodiscard]] bool can_send(MonotonicTime now) const;
+  // Where CPU time is short, an ack costs as much as a frame, however little airtime it takes.
+  [[nodiscard]] std::size_t get_min_aggregate_size() const;
   // Whether the ack of an aggregate should also return through a common neighbor.
   [[nodiscard]] bool needs_ack_copy(MonotonicTime now, std::span<const PacketPointer> packets) const;
   // The request for the next data frame, which record_transmission() must follow.
@@ -134,6 +136,7 @@ class LinkSender {
   boost::circular_buffer_space_optimized<SentFrame> frames_{{kAckWindowSize, 16}};
   std::size_t abandoned_count_ = 0;
   std::uint16_t sequence_ = 0;
+  bool is_neighbor_late_ = false;
   // The predicted wait of the newest probe in the radio.
   Duration probe_backlog_{};
   LossDetector loss_detector_;

@@ -1,5 +1,7 @@
 #include "mesh/link_surveyor.h"
 
+#include <cmath>
+
 namespace ridgeline {
 namespace {
 
@@ -10,9 +12,27 @@ constexpr double kRateChangeRatio = 1.45;
 constexpr Duration kMinLifetime = 1s;
 // What slows one link by this factor at once is assumed to have slowed the radio's other links as much.
 constexpr int kAbruptSlowdownFactor = 4;
+// A smaller rise may only correct a measurement of frames that jitter had bunched.
+constexpr Duration kMinAbruptSlowdown = 1ms;
+// A shaper passes a short burst at any speed, so a rate doubles no faster than this.
+constexpr Duration kDoublingTime = 200ms;
 // Trains take at most the inverse of this share of a radio's time, and few wake-ups.
 constexpr int kInverseTrainShare = 50;
 constexpr Duration kMinTrainInterval = 50ms;
+
+bool is_abrupt_slowdown(Airtime previous_airtime, Airtime airtime) {
+  return airtime > kAbruptSlowdownFactor * previous_airtime + kMinAbruptSlowdown;
+}
+
+// No link of `channel` is faster than the one that was measured last, until it is measured itself.
+void assume_slowdown(ChannelScheduler& channel, const NeighborList& neighbors) {
+  channel.reset_ambient_delay();
+  for (const auto& neighbor : neighbors) {
+    LinkModel& model = neighbor->sender.get_model();
+    if (neighbor->channel == &channel && model.get_frame_airtime() < channel.get_frame_airtime())
+      model.assume_frame_airtime(channel.get_frame_airtime());
+  }
+}
 
 }  // namespace
 
@@ -20,24 +40,33 @@ void LinkSurveyor::record_report(MonotonicTime now, Neighbor& neighbor, Airtime 
                                  const NeighborList& neighbors) {
   ChannelScheduler& channel = *neighbor.channel;
   LinkModel& model = neighbor.sender.get_model();
-  channel.set_frame_airtime(frame_airtime);
+  const double elapsed_s = to_seconds(std::min(now - model.get_airtime_report_time(), kMaxLifetime));
+  const Airtime min_airtime =
+      std::chrono::floor<Airtime>(model.get_frame_airtime() * std::exp2(-elapsed_s / to_seconds(kDoublingTime)));
+  channel.set_frame_airtime(std::max(frame_airtime, min_airtime));
   const Airtime airtime = channel.get_frame_airtime();
   const bool was_assumed = model.is_airtime_assumed();
-  const bool is_abrupt = airtime > kAbruptSlowdownFactor * model.get_frame_airtime();
+  const bool is_abrupt = is_abrupt_slowdown(model.get_frame_airtime(), airtime);
   if (!was_assumed) detect_rate_change(now, model.get_frame_airtime(), airtime);
-  if (is_abrupt) channel.reset_ambient_delay();
   model.record_airtime_report(now, airtime);
-  if (!was_assumed && !is_abrupt) return;
+  if (is_abrupt && !was_assumed) assume_slowdown(channel, neighbors);
+  if (!was_assumed) return;
+  if (is_abrupt) channel.reset_ambient_delay();
   for (const auto& other : neighbors) {
     LinkModel& other_model = other->sender.get_model();
-    const bool is_affected = was_assumed ? other_model.is_airtime_assumed() : other_model.get_frame_airtime() < airtime;
-    if (other->channel == &channel && is_affected) other_model.assume_frame_airtime(airtime);
+    if (other->channel == &channel && other_model.is_airtime_assumed()) other_model.assume_frame_airtime(airtime);
   }
 }
 
-void LinkSurveyor::record_measurement(MonotonicTime now, Neighbor& neighbor, Airtime frame_airtime) {
+void LinkSurveyor::record_measurement(MonotonicTime now, Neighbor& neighbor, Airtime frame_airtime,
+                                      const NeighborList& neighbors) {
   const Airtime previous_airtime = std::exchange(neighbor.incoming_airtime, frame_airtime);
-  if (previous_airtime > 0ns) detect_rate_change(now, previous_airtime, frame_airtime);
+  if (previous_airtime == 0ns) return;
+  detect_rate_change(now, previous_airtime, frame_airtime);
+  // Links are nearly symmetric, and this node's own acks would show the change only behind a long queue.
+  if (!is_abrupt_slowdown(previous_airtime, frame_airtime)) return;
+  neighbor.channel->set_frame_airtime(frame_airtime);
+  assume_slowdown(*neighbor.channel, neighbors);
 }
 
 void LinkSurveyor::detect_rate_change(MonotonicTime now, Airtime previous_airtime, Airtime airtime) {

@@ -14,7 +14,7 @@ class LinkSurveyor {
   // An ack from `neighbor` has reported the airtime of the link to it.
   void record_report(MonotonicTime now, Neighbor& neighbor, Airtime frame_airtime, const NeighborList& neighbors);
   // This node has measured the link from `neighbor`.
-  void record_measurement(MonotonicTime now, Neighbor& neighbor, Airtime frame_airtime);
+  void record_measurement(MonotonicTime now, Neighbor& neighbor, Airtime frame_airtime, const NeighborList& neighbors);
   void record_new_link() { is_surveying_ = true; }
   void record_video(MonotonicTime now) { video_time_ = now; }
   // No train is due before `time`.
