@@ -19,16 +19,17 @@ constexpr Duration kWatchedLinger = 3s;
 constexpr Duration kMaxFirstRoundTrip = 1s;
 // After this long without any route, blocks are only spooled. Queued, they would flood the route when it returns.
 constexpr Duration kRouteTimeout = 1s;
-constexpr double kMetresPerLoadCost = 2000;
-// Prices count by their logarithm: a queue outweighs a long detour to an idle gateway, but not to one with a queue too.
-constexpr double kMetresPerLogPrice = 12'000;
+// Surcharges and delays count by their logarithms: a busy route outweighs a long detour to an idle gateway, but not to
+// a busy one.
+constexpr double kMetresPerLogLoad = 12'000;
+constexpr double kSurchargeScaleM = 1500;
 constexpr Duration kPriceScale = 30ms;
 constexpr double kSwitchMarginM = 1000;
 // Switches per second, per metre of gain beyond the margin. Between two loaded gateways, six times the first rate makes
-// the cameras oscillate. The second is added toward an idle gateway, and falls by a factor of e per kIdleCostScale.
+// the cameras oscillate. The second is added toward an idle gateway, and falls with its congestion and delay.
 constexpr double kLoadedSwitchRate = 6e-7;
 constexpr double kIdleSwitchRate = 3e-5;
-constexpr double kIdleCostScale = 15;
+constexpr double kIdleSurchargeM = 10'000;
 constexpr double kPeakCostDecaySeconds = 4;
 // The first gateway to answer need not be the nearest, so a camera that has just started moves sooner.
 constexpr std::uint64_t kStartupStatusCount = 16;
@@ -159,12 +160,14 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   for (const Route& route : mesh_.get_routing_table().get_routes()) {
     if (!route.is_reachable()) continue;
     Contact& contact = contacts_[route.gateway];
-    contact.peak_cost = std::max<double>(route.load_cost, contact.peak_cost * peak_decay);
+    contact.peak_surcharge_m = std::max<double>(route.congestion_surcharge_m, contact.peak_surcharge_m * peak_decay);
     contact.peak_price_s = std::max(to_seconds(route.price), contact.peak_price_s * peak_decay);
-    const double cost = route.distance_m + kMetresPerLoadCost * route.load_cost +
-                        kMetresPerLogPrice * std::log1p(contact.peak_price_s / to_seconds(kPriceScale)) +
-                        (is_cut_off_from_archive(contact) ? kArchivePenaltyM : 0) +
-                        (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
+    const double cost =
+        route.distance_m + double{route.uplink_surcharge_m} +
+        kMetresPerLogLoad * std::log1p((route.airtime_surcharge_m + route.congestion_surcharge_m) / kSurchargeScaleM) +
+        kMetresPerLogLoad * std::log1p(contact.peak_price_s / to_seconds(kPriceScale)) +
+        (is_cut_off_from_archive(contact) ? kArchivePenaltyM : 0) +
+        (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
     if (route.gateway == primary_) primary_cost = cost;
     if (cost < best_cost) {
       best = &route;
@@ -178,9 +181,10 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   route_time_ = now;
   // Cameras move one by one, at a rate that grows with the gain, so that the costs can follow.
   const double gain_m = primary_cost - best_cost;
-  const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM && best->load_cost < 1;
+  const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM &&
+                           best->congestion_surcharge_m < kSwitchMarginM / 2;
   const double rate_per_metre =
-      kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_cost / kIdleCostScale -
+      kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_surcharge_m / kIdleSurchargeM -
                                                      contacts_[best->gateway].peak_price_s / to_seconds(kPriceScale));
   const bool is_returning = best->gateway == failed_primary_ && gain_m > 0;
   const double switch_rate =

@@ -52,9 +52,9 @@ class GatewayClient {
     // The first and the last feedback with that value.
     MonotonicTime quorum_change_time = kDistantPast;
     MonotonicTime feedback_time = kDistantPast;
-    // The route's recent peak load cost and price. A loaded gateway looks idle between bursts of synchronized
-    // keyframes.
-    double peak_cost = 0;
+    // The route's recent peak congestion surcharge and price. A loaded gateway looks idle between bursts of
+    // synchronized keyframes.
+    double peak_surcharge_m = 0;
     double peak_price_s = 0;
     MonotonicTime status_time = kDistantPast;
     MonotonicTime primary_time = kDistantPast;

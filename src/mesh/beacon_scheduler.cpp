@@ -8,22 +8,20 @@ namespace {
 constexpr Duration kTriggerDelay = 6ms;
 constexpr Duration kMinInterval = 30ms;
 constexpr Duration kFirstRepeatInterval = 40ms;
-constexpr Duration kMaxInterval = 5s;
+// Acks carry prices over the links in use, and periodic beacons over the others. A beacon's cost grows with the number
+// of neighbors, whereas a sparse mesh depends most on its idle branches.
+constexpr Duration kIntervalPerNeighbor = 250ms;
+constexpr Duration kMinPeriodicInterval = 1s;
+constexpr Duration kMaxPeriodicInterval = 5s;
 // Nothing is routed through a camera. Its beacons only keep its clock known to the neighbors that it rarely uses.
 constexpr Duration kCameraInterval = 20s;
 
 constexpr std::uint32_t kAnnouncedDistanceChangeM = 400;
-// A price is announced when it has changed by this much, plus a quarter.
-constexpr Duration kAnnouncedPriceChange = 15ms;
-constexpr double kAnnouncedCostChange = 2;
-// Acks carry the prices over the links in use. Prices change most under load, when a beacon's airtime is scarcest.
-constexpr Duration kPriceInterval = 1500ms;
-// After a large change, neighbors that get no acks would keep avoiding a relay that has drained.
-constexpr int kLargeChangeFactor = 4;
-constexpr Duration kLargeChangeInterval = 250ms;
+// An airtime surcharge is announced when it has changed by this much, plus a quarter.
+constexpr float kAnnouncedSurchargeChangeM = 1000;
 // A beacon wakes every neighbor, which deepens a CPU shortage.
 constexpr int kMinIntervalPerCpuDelay = 8;
-constexpr int kPriceIntervalPerCpuDelay = 50;
+constexpr int kPeriodicIntervalPerCpuDelay = 200;
 
 // A node without a route solicits at 1 / kInverseSolicitationBackoff of the time that it has lacked one.
 constexpr Duration kMinSolicitationInterval = 150ms;
@@ -61,20 +59,22 @@ void BeaconScheduler::answer_solicitation(MonotonicTime now) { request(now, kMin
 
 void BeaconScheduler::announce_changes(MonotonicTime now, const RoutingTable::Routes& routes) {
   if (role_ == Role::kCamera) return;
-  const auto has_price_change = [&](int factor, float Route::*cost) {
-    return !std::ranges::equal(routes, announced_routes_, [&](const Route& left, const Route& right) {
-      return std::abs(left.*cost - right.*cost) < factor * kAnnouncedCostChange &&
-             std::chrono::abs(left.price - right.price) <
-                 factor * kAnnouncedPriceChange + std::min(left.price, right.price) / 4;
-    });
+  const auto has_similar_airtime = [](const Route& route, const Route& announced) {
+    return std::abs(route.airtime_surcharge_m - announced.airtime_surcharge_m) <
+           kAnnouncedSurchargeChangeM + route.airtime_surcharge_m / 4;
   };
   if (!has_same_topology(routes, announced_routes_, kAnnouncedDistanceChangeM)) {
     trigger(now);
-  } else if (has_price_change(1, &Route::routing_cost)) {
-    const Duration interval =
-        has_price_change(kLargeChangeFactor, &Route::load_cost) ? kLargeChangeInterval : kPriceInterval;
-    request(now, std::max(interval, kPriceIntervalPerCpuDelay * cpu_delay_));
+  } else if (!std::ranges::equal(routes, announced_routes_, has_similar_airtime)) {
+    request(now, std::min(get_periodic_interval(),
+                          std::max(kMinPeriodicInterval, kPeriodicIntervalPerCpuDelay * cpu_delay_)));
   }
+}
+
+Duration BeaconScheduler::get_periodic_interval() const {
+  return std::clamp(
+      std::max(static_cast<int>(neighbor_count_) * kIntervalPerNeighbor, kPeriodicIntervalPerCpuDelay * cpu_delay_),
+      kMinPeriodicInterval, kMaxPeriodicInterval);
 }
 
 bool BeaconScheduler::poll(MonotonicTime now, bool has_route) {
@@ -94,7 +94,7 @@ void BeaconScheduler::record_beacon(MonotonicTime now, const RoutingTable::Route
   announced_routes_ = routes;
   beacon_time_ = now;
   deadline_ = now + (role_ == Role::kCamera ? kCameraInterval : add_jitter(interval_));
-  interval_ = std::min(interval_ * 3, kMaxInterval);
+  interval_ = std::min(interval_ * 3, get_periodic_interval());
 }
 
 MonotonicTime BeaconScheduler::get_deadline(MonotonicTime now) const {

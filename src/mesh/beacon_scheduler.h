@@ -26,6 +26,9 @@ class BeaconScheduler {
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const;
   // Of the route to the nearest gateway. Beacons become rarer as it rises.
   void set_cpu_delay(Duration cpu_delay) { cpu_delay_ = cpu_delay; }
+  void set_neighbor_count(std::size_t count) { neighbor_count_ = count; }
+  // Between the beacons of a node whose routes do not change. No price shortens it.
+  [[nodiscard]] Duration get_periodic_interval() const;
 
  private:
   [[nodiscard]] MonotonicTime compute_earliest_time(Duration min_interval) const;
@@ -37,6 +40,7 @@ class BeaconScheduler {
   Role role_;
   Random random_;
   Duration cpu_delay_{};
+  std::size_t neighbor_count_ = 0;
   RoutingTable::Routes announced_routes_;
   Duration interval_{};
   MonotonicTime deadline_ = kNever;

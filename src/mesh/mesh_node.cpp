@@ -25,7 +25,7 @@ MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketH
       random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 7)),
       links_(context, config, *this),
       routing_table_(context.id),
-      router_(config.protocol, random_()),
+      router_(context.id.role, config, random_()),
       beacon_scheduler_(context.id.role, context.boot_time, random_()),
       forwarder_(context.id, config.protocol, links_, routing_table_, router_, load_) {}
 
@@ -98,13 +98,13 @@ MonotonicTime MeshNode::update_routes(MonotonicTime now) {
   if (has_changed) routing_table_.update(links_.get_neighbors());
   RoutingTable::Routes& routes = routing_table_.get_routes();
   if (has_changed || is_rescore_due) router_.update_candidates(now, routes, links_.get_neighbors());
-  if (has_changed || now >= reprice_time_) {
+  if (has_changed || is_rescore_due || now >= reprice_time_) {
     reprice_time_ = now + kRepriceInterval;
-    for (Route& route : routes) {
-      if (!route.is_reachable()) continue;
-      router_.update_costs(route, load_, links_.get_busiest_channel().get_meter(), forwarder_.get_shortage());
-      if (self_.role == Role::kGateway) route.surcharge_m = uplink_surcharge_m_;
-    }
+    for (const auto& channel : links_.get_channels()) prices_.update_price(now, *channel, load_.get_price());
+    beacon_scheduler_.set_neighbor_count(links_.get_neighbors().size());
+    router_.update_prices(now, routes, prices_, {load_.get_price(), load_.get_cpu_delay(), forwarder_.get_shortage()},
+                          beacon_scheduler_.get_periodic_interval());
+    if (self_.role == Role::kGateway) routes.front().uplink_surcharge_m = uplink_surcharge_m_;
     beacon_scheduler_.announce_changes(now, routes);
   }
   return load_.get_price() > kNegligiblePrice ? now + kRescoreInterval : kNever;
@@ -160,11 +160,11 @@ Duration MeshNode::get_route_cpu_delay() const {
   return route ? route->cpu_delay : 0us;
 }
 
-Advertisement MeshNode::make_advertisement(MonotonicTime now, const Neighbor* /*receiver*/) const {
+Advertisement MeshNode::make_advertisement(MonotonicTime now, const Neighbor* receiver) const {
   // Nothing is routed through a camera.
   if (self_.role == Role::kCamera) return {};
   const RoutingTable::Routes& routes = routing_table_.get_routes();
-  return {get_queue_delay(now), {routes.begin(), routes.end()}};
+  return {get_queue_delay(now), {routes.begin(), routes.end()}, prices_.compute_reception_price(receiver)};
 }
 
 void MeshNode::retract_gateway(GatewayId gateway) {

@@ -5,6 +5,7 @@
 #include "mesh/forwarder.h"
 #include "mesh/link_layer.h"
 #include "mesh/load_meter.h"
+#include "mesh/radio_price.h"
 #include "mesh/router.h"
 
 namespace ridgeline {
@@ -63,6 +64,7 @@ class MeshNode : public Node, private LinkLayer::Listener {
   Random random_;
   LinkLayer links_;
   RoutingTable routing_table_;
+  RadioPrices prices_;
   Router router_;
   BeaconScheduler beacon_scheduler_;
   LoadMeter load_;

@@ -43,7 +43,7 @@ struct Route : RouteAdvertisement {
 template <typename Routes>
 bool has_same_topology(const Routes& left, const Routes& right, std::uint32_t tolerance_m) {
   return std::ranges::equal(left, right, [&](const RouteAdvertisement& a, const RouteAdvertisement& b) {
-    return a.gateway == b.gateway && a.sequence == b.sequence && a.is_last_hop == b.is_last_hop &&
+    return a.gateway == b.gateway && a.sequence == b.sequence &&
            std::max(a.distance_m, b.distance_m) - std::min(a.distance_m, b.distance_m) <= tolerance_m;
   });
 }

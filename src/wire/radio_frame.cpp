@@ -15,11 +15,11 @@ constexpr std::size_t kTagBytes = crypto_shorthash_BYTES;
 constexpr unsigned kHasWholeTime = 8;
 // The unit of queue delays and prices.
 constexpr Duration kDelayUnit = 250us;
-constexpr float kLoadCostUnit = 1.0F / 256;
 constexpr float kShortageUnit = ShortageLevels::kMax / 4096;
 // Prices span orders of magnitude, so frames carry log(1 + value / scale), in these steps.
 constexpr float kSurchargeScaleM = 1000;
 constexpr float kSurchargeStep = 1.0F / 4096;
+constexpr float kUplinkSurchargeUnitM = 250;
 constexpr float kReceptionPriceStep = 1.0F / 32;
 
 SipHashKey derive_subkey(const Key& mesh_key, std::uint64_t index) {
@@ -84,25 +84,26 @@ Position read_position(ByteReader& reader) {
   return {static_cast<double>(reader.read<std::int32_t>()), static_cast<double>(reader.read<std::int32_t>())};
 }
 
+void write_surcharge(ByteWriter& writer, float surcharge_m) {
+  writer.write(quantize_value(std::log1p(surcharge_m / kSurchargeScaleM), kSurchargeStep, 16), 2);
+}
+
+float read_surcharge(ByteReader& reader) {
+  return kSurchargeScaleM * std::expm1(static_cast<float>(reader.read<std::uint16_t>()) * kSurchargeStep);
+}
+
 void write_advertisement(ByteWriter& writer, const Advertisement& advertisement) {
   writer.write(quantize_duration(advertisement.queue_delay, kDelayUnit, 13) << 3 | advertisement.routes.size(), 2);
+  writer.write(quantize_value(std::log1p(advertisement.reception_price), kReceptionPriceStep, 8), 1);
   for (const RouteAdvertisement& route : advertisement.routes) {
     writer.write(route.gateway, 1);
     writer.write(route.sequence);
     writer.write(route.distance_m, 3);
-    writer.write(quantize_duration(route.price, kDelayUnit, 15) << 1 | unsigned{route.is_last_hop}, 2);
-    writer.write(std::lround(std::min(route.load_cost / kLoadCostUnit, 65535.0F)), 2);
+    writer.write(quantize_duration(route.price, kDelayUnit, 16), 2);
     writer.write(quantize_duration(route.cpu_delay, 1ms, 8), 1);
-    writer.write(std::lround(std::min(route.routing_cost / kLoadCostUnit, 65535.0F)), 2);
-  }
-  const auto has_details = [](const RouteAdvertisement& route) {
-    return route.surcharge_m > 0 || route.shortage.live > 0 || route.shortage.backfill > 0 ||
-           route.base_round_trip > 0us;
-  };
-  if (advertisement.reception_price == 0 && std::ranges::none_of(advertisement.routes, has_details)) return;
-  writer.write(quantize_value(std::log1p(advertisement.reception_price), kReceptionPriceStep, 8), 1);
-  for (const RouteAdvertisement& route : advertisement.routes) {
-    writer.write(quantize_value(std::log1p(route.surcharge_m / kSurchargeScaleM), kSurchargeStep, 16), 2);
+    write_surcharge(writer, route.airtime_surcharge_m);
+    write_surcharge(writer, route.congestion_surcharge_m);
+    writer.write(quantize_value(route.uplink_surcharge_m, kUplinkSurchargeUnitM, 8), 1);
     writer.write(quantize_value(route.shortage.live, kShortageUnit, 12) << 12 |
                      quantize_value(route.shortage.backfill, kShortageUnit, 12),
                  3);
@@ -113,22 +114,16 @@ void write_advertisement(ByteWriter& writer, const Advertisement& advertisement)
 Advertisement read_advertisement(ByteReader& reader) {
   const auto delay_and_count = reader.read<std::uint16_t>();
   Advertisement advertisement{(delay_and_count >> 3) * kDelayUnit};
+  advertisement.reception_price = std::expm1(static_cast<float>(reader.read<std::uint8_t>()) * kReceptionPriceStep);
   const std::size_t route_count = delay_and_count & 7;
   if (reader.require(route_count <= kMaxAdvertisedRoutes)) advertisement.routes.resize(route_count);
   for (RouteAdvertisement& route : advertisement.routes) {
     route = {reader.read<std::uint8_t>(), reader.read<std::uint32_t>(), reader.read<std::uint32_t>(3)};
-    const auto price_and_flag = reader.read<std::uint16_t>();
-    route.price = (price_and_flag >> 1) * kDelayUnit;
-    route.is_last_hop = (price_and_flag & 1) != 0;
-    route.load_cost = static_cast<float>(reader.read<std::uint16_t>()) * kLoadCostUnit;
+    route.price = reader.read<std::uint16_t>() * kDelayUnit;
     route.cpu_delay = reader.read<std::uint8_t>() * 1ms;
-    route.routing_cost = static_cast<float>(reader.read<std::uint16_t>()) * kLoadCostUnit;
-  }
-  if (reader.get_remaining_size() == 0) return advertisement;
-  advertisement.reception_price = std::expm1(static_cast<float>(reader.read<std::uint8_t>()) * kReceptionPriceStep);
-  for (RouteAdvertisement& route : advertisement.routes) {
-    route.surcharge_m =
-        kSurchargeScaleM * std::expm1(static_cast<float>(reader.read<std::uint16_t>()) * kSurchargeStep);
+    route.airtime_surcharge_m = read_surcharge(reader);
+    route.congestion_surcharge_m = read_surcharge(reader);
+    route.uplink_surcharge_m = static_cast<float>(reader.read<std::uint8_t>()) * kUplinkSurchargeUnitM;
     const auto levels = reader.read<std::uint32_t>(3);
     route.shortage = {static_cast<float>(levels >> 12) * kShortageUnit,
                       static_cast<float>(levels & 0xFFF) * kShortageUnit};
@@ -145,10 +140,10 @@ void write_fields(ByteWriter& writer, const DataFrame& frame) {
                    int{!header.extension.empty()} << 7,
                1);
   writer.write(header.bid.count());
-  writer.write(header.hop_count);
+  writer.write(header.detour_count >> 3 << 7 | header.hop_count, 1);
   writer.write(header.gateway, 1);
   write_radio_node_id(writer, header.endpoint);
-  writer.write(quantize_duration(frame.age, 1ms, 13) << 3 | header.detour_count, 2);
+  writer.write(quantize_duration(frame.age, 1ms, 13) << 3 | (header.detour_count & 7), 2);
   if (!header.extension.empty()) {
     writer.write(header.extension.size(), 1);
     writer.write_bytes(header.extension);
@@ -199,12 +194,13 @@ DataFrame read_data_frame(ByteReader& reader) {
   header.priority = static_cast<Priority>(flags >> 4 & 3);
   header.is_congested = (flags & 64) != 0;
   header.bid = Bid{reader.read<std::uint8_t>()};
-  header.hop_count = reader.read<std::uint8_t>();
+  const auto counts = reader.read<std::uint8_t>();
+  header.hop_count = counts & 127;
   header.gateway = reader.read<std::uint8_t>();
   header.endpoint = read_radio_node_id(reader);
   const auto age_and_count = reader.read<std::uint16_t>();
   frame.age = (age_and_count >> 3) * 1ms;
-  header.detour_count = age_and_count & 7;
+  header.detour_count = counts >> 7 << 3 | (age_and_count & 7);
   if ((flags & 128) != 0) {
     const ByteView extension = reader.read_bytes(reader.read<std::uint8_t>());
     header.extension.assign(extension.begin(), extension.end());

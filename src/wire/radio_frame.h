@@ -28,7 +28,7 @@ inline constexpr std::size_t kMaxReachableRoutes = kMaxAdvertisedRoutes - 1;
 inline constexpr std::size_t kAckWindowSize = 512;
 // Link sequence numbers wrap at this value.
 inline constexpr unsigned kLinkSequenceCount = 1024;
-inline constexpr std::uint8_t kMaxDetourCount = 7;
+inline constexpr std::uint8_t kMaxDetourCount = 15;
 inline constexpr std::uint32_t kInfiniteDistance = 0xFFFFFF;
 
 // A time for which a radio is busy.
@@ -107,22 +107,17 @@ struct RouteAdvertisement {
   std::uint32_t distance_m = kInfiniteDistance;
   // The expected queueing delay from the advertising node to the gateway, smoothed.
   Duration price{};
-  // How near the route is to saturation. Cameras shed, backfill and choose gateways by it.
-  float load_cost = 0;
-  // The gateway is a neighbor of the advertising node.
-  bool is_last_hop = false;
   // How long packets wait for the processors of the route's nodes. No priority avoids this part of the price.
   Duration cpu_delay{};
-  // The load cost plus a cost that only spreads traffic. The route's weight as a next hop falls by e per unit.
-  float routing_cost = 0;
-  // What slow links and the prices of radios add to `distance_m`.
-  float surcharge_m = 0;
+  // What slow links add to `distance_m`, and what the prices of busy radios add to that.
+  float airtime_surcharge_m = 0;
+  float congestion_surcharge_m = 0;
+  // What the gateway adds while its wired uplink is short. It moves cameras, but is the same for all next hops.
+  float uplink_surcharge_m = 0;
   // Of the route's bottleneck.
   ShortageLevels shortage;
   // The sum of the links' least round trips. Queues and waits for the CPU do not lengthen it.
   Duration base_round_trip{};
-
-  [[nodiscard]] double get_priced_distance_m() const { return distance_m + double{surcharge_m}; }
 };
 
 // A node's complete routing and congestion state, carried by every beacon and ack.

@@ -30,7 +30,7 @@ TEST_F(CpuDelayTest, SumsTheRelaysWaitsAndEndsWithTheShortage) {
 
 TEST_F(CpuDelayTest, ALateWakeUpIsNoLoad) {
   EXPECT_GT(measure_cpu_delay_ms(11ms, 12ms), 0);
-  EXPECT_LT(mesh.get_mesh_node(TestMesh::kCamera).get_routing_table().find_route(0)->load_cost, 0.2);
+  EXPECT_LT(mesh.get_mesh_node(TestMesh::kCamera).get_routing_table().find_route(0)->congestion_surcharge_m, 60);
 }
 
 TEST(BeaconSchedulerTest, AFlappingRouteCausesFewerBeaconsAsTheCpuDelayRises) {
