@@ -41,7 +41,7 @@ ArchiveServer::ArchiveServer(MonotonicTime now, Environment& environment, bool i
     : environment_(environment),
       storage_(now, environment.files, environment.config, is_index_discarded),
       hold_server_(environment.context, environment.links, storage_.get_holds()),
-      repair_pacer_(now),
+      repair_pacer_(now, environment.files.get_disks().has_footage_disks()),
       repair_fetcher_(environment.links, storage_, repair_pacer_),
       reconciler_(now, environment.context.id.index, environment.links, storage_, repair_fetcher_),
       fetch_server_(*environment.context.network, storage_) {}

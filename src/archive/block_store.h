@@ -32,6 +32,8 @@ class BlockStore {
   // Prepares for sequential reads from block `key` on.
   void read_ahead(BlockKey key);
   ReadCache& get_cache() { return cache_; }
+  // Has a peer replace `range`, whose record or logged media is at `offset`.
+  void report_read_error(FileNumber file, std::uint64_t offset, CameraRange range);
   // The file that a call has skipped blocks of since the last call, because it is unreadable.
   std::optional<FileNumber> take_unreadable_file() { return std::exchange(unreadable_file_, std::nullopt); }
   // Whether a read of this block of the log has ever failed.
@@ -62,7 +64,6 @@ class BlockStore {
   std::optional<std::shared_ptr<const Record>> load_directory(const Extent& extent);
   std::optional<Extent> find_first_extent(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped);
   void remove_damaged_block(const StoredBlock& block);
-  void report_read_error(FileNumber file, std::uint64_t offset, CameraRange range);
   void report_loss(CameraId camera, BlockRange blocks);
 
   DataFiles& files_;

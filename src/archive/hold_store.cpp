@@ -19,6 +19,8 @@ using SavedHolds = std::variant<std::vector<SavedHold>>;
 
 // 0.8.0 kept copies, which differ from the file `holds` if a backup was copied into the directory.
 constexpr std::string_view kCopyPrefix = "holds-";
+// With that prefix, a restore finds it too.
+constexpr const char* kFootageDiskCopyName = "holds-copy";
 
 std::vector<std::string> list_copy_names(FileSystem& file_system) {
   std::vector<std::string> names = file_system.list_files();
@@ -31,13 +33,13 @@ SharedBytes read_hold_file(FileSystem& file_system, const std::string& name) {
   return file->read(0, file->get_size());
 }
 
-void replace_hold_file(FileSystem& file_system, const SharedBytes& content) {
+void replace_hold_file(FileSystem& file_system, const std::string& name, const SharedBytes& content) {
   const std::string next_name = fmt::format("{}.next", kHoldFileName);
   if (std::ranges::binary_search(file_system.list_files(), next_name)) file_system.remove_file(next_name);
   const std::unique_ptr<File> file = file_system.open_file(next_name);
   file->append({&content, 1});
   file->sync();
-  file_system.rename_file(next_name, std::string(kHoldFileName));
+  file_system.rename_file(next_name, name);
   file_system.sync_directory();
 }
 
@@ -96,9 +98,7 @@ bool HoldStore::merge_record(const HoldRecord& record) {
 
 void HoldStore::mark_restored() { has_changes_ = std::exchange(is_damaged_, false) || has_changes_; }
 
-void HoldStore::save_changes() {
-  if (is_damaged_ && is_unread_ && !load_files()) has_changes_ = true;
-  if (!has_changes_ || is_damaged_) return;
+SharedBytes HoldStore::encode_records() const {
   std::vector<SavedHold> saved;
   saved.reserve(records_.size());
   for (const auto& [id, record] : records_) saved.push_back({record.hold, record.is_released});
@@ -108,7 +108,23 @@ void HoldStore::save_changes() {
   writer.write(compute_checksum(encoded));
   writer.write_bytes(encoded);
 
-  replace_hold_file(file_system_, SharedBytes(std::move(content)));
+  return SharedBytes(std::move(content));
+}
+
+void HoldStore::merge_copy(FileSystem& footage_disk) try {
+  load_records(read_hold_file(footage_disk, kFootageDiskCopyName).view());
+} catch (const std::system_error&) {
+  // The other disks have one too.
+}
+
+void HoldStore::write_copy(FileSystem& footage_disk, const SharedBytes& content) {
+  replace_hold_file(footage_disk, kFootageDiskCopyName, content);
+}
+
+void HoldStore::save_changes() {
+  if (is_damaged_ && is_unread_ && !load_files()) has_changes_ = true;
+  if (!has_changes_ || is_damaged_) return;
+  replace_hold_file(file_system_, std::string(kHoldFileName), encode_records());
   has_changes_ = false;
   // A copy that stays only repeats these records.
   for (const std::string& name : list_copy_names(file_system_)) file_system_.remove_file(name);

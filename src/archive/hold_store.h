@@ -29,6 +29,11 @@ class HoldStore {
   // Makes the changes durable. Saves nothing while the file is damaged, and tries again to read an unreadable one.
   void save_changes();
 
+  // For the copy on a footage disk. An absent or damaged one is ignored. The second may run on any thread.
+  void merge_copy(FileSystem& footage_disk);
+  static void write_copy(FileSystem& footage_disk, const SharedBytes& content);
+  [[nodiscard]] SharedBytes encode_records() const;
+
   [[nodiscard]] const std::map<std::uint64_t, HoldRecord>& get_records() const { return records_; }
   // The get_held_times() of the holds on `camera`. They may overlap.
   [[nodiscard]] std::vector<TimeRange> list_held_times(CameraId camera) const;

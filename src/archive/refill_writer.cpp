@@ -14,7 +14,7 @@ constexpr std::uint64_t kMaxUnwrittenBytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t kBusyFileBytes = std::uint64_t{8} << 20;
 // A file is published when no record has come for this long.
 constexpr Duration kIdleTimeout = 1s;
-constexpr Duration kMinAgeSpread = 1min;
+constexpr Duration kMinAgeSpread = 30min;
 // A write of all unwritten bytes takes 1.3 s.
 constexpr Duration kWriteTimeout = 10s;
 constexpr Duration kFailurePause = 1min;

@@ -8,8 +8,10 @@ namespace {
 
 // The interval of the pings that measure the lag.
 constexpr Duration kUpdateInterval = 100ms;
-// Exceeds the delay that commits cause on an idle node.
+// The first exceeds the jitter of a link that live blocks nearly fill: with 20 ms, repair used half of what they left.
+// A node with footage disks has a fast link and repairs for days, during which blocks should be saved within 50 ms.
 constexpr Duration kTargetLag = 60ms;
+constexpr Duration kFootageDiskTargetLag = 35ms;
 // One stall of the disk must not undo the integral.
 constexpr Duration kMaxLag = 250ms;
 // The gains are per second, and per second squared, in units of the node's whole input rate. They give a damping
@@ -24,6 +26,9 @@ constexpr Duration kMaxBurst = 50ms;
 
 }  // namespace
 
+RepairPacer::RepairPacer(MonotonicTime now, bool has_footage_disks)
+    : target_lag_(has_footage_disks ? kFootageDiskTargetLag : kTargetLag), refill_time_(now), update_time_(now) {}
+
 void RepairPacer::update_rate(MonotonicTime now, Duration lag) {
   token_bytes_ = std::min(token_bytes_ + rate_ * to_seconds(now - std::exchange(refill_time_, now)),
                           rate_ * to_seconds(kMaxBurst));
@@ -33,7 +38,7 @@ void RepairPacer::update_rate(MonotonicTime now, Duration lag) {
   repaired_rate_ += kAverageWeight * (std::exchange(repaired_bytes_, 0) / elapsed_s - repaired_rate_);
 
   const double scale = std::max(live_rate_ + repaired_rate_, kMinScaleBytesPerSecond);
-  const double error = scale * to_seconds(kTargetLag - std::min(lag, kMaxLag));
+  const double error = scale * to_seconds(target_lag_ - std::min(lag, kMaxLag));
   // The upper bound keeps the integral from growing while there is nothing to repair.
   integral_rate_ = std::clamp(integral_rate_ + kIntegralGain * to_seconds(kUpdateInterval) * error, 0.0,
                               2 * repaired_rate_ + 0.1 * scale);

@@ -8,7 +8,7 @@ namespace ridgeline::archive {
 // sets the rate of a token bucket so that the live blocks' lag stays at a small target.
 class RepairPacer {
  public:
-  explicit RepairPacer(MonotonicTime now) : refill_time_(now), update_time_(now) {}
+  RepairPacer(MonotonicTime now, bool has_footage_disks);
 
   void record_live_block(std::size_t size_bytes) { live_bytes_ += static_cast<double>(size_bytes); }
   void record_repaired_block(std::size_t size_bytes) { repaired_bytes_ += static_cast<double>(size_bytes); }
@@ -23,6 +23,7 @@ class RepairPacer {
   [[nodiscard]] bool is_at_minimum() const { return is_at_minimum_; }
 
  private:
+  Duration target_lag_;
   MonotonicTime refill_time_;
   MonotonicTime update_time_;
   double token_bytes_ = 0;

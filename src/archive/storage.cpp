@@ -33,6 +33,7 @@ Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& confi
       preloader_(files.get_disks(), config.index_path) {
   for (DiskIndex disk = 0; disk < files.get_disks().get_count(); ++disk)
     scrubbers_.emplace_back(files, index_, store_, disk, config.scrub_period, get_time(now));
+  hold_mirror_.poll();
   if (!holds_.is_damaged()) return;
   spdlog::error(
       "the file \"{}\" is damaged or unreadable, so no footage is deleted until a peer restores it; without a peer, "
@@ -59,6 +60,7 @@ MonotonicTime Storage::run_maintenance(MonotonicTime now, bool defers_scrub) {
   if (files_.get_last_creation_time() > time + kMaxClockLead)
     throw StaleIndexError("a disk has files from after the storage clock");
   preloader_.poll();
+  hold_mirror_.poll();
   const StorageTime retention_deadline = retention_.poll(time, compactor_.get_unfinished_file());
   StorageTime deadline = std::min(retention_deadline, log_.seal_old_segment(time));
   if (rebuilder_.has_work() && rebuilder_.run_step()) deadline = time;

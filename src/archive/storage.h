@@ -2,7 +2,7 @@
 
 #include "archive/archive_node.h"
 #include "archive/compactor.h"
-#include "archive/hold_store.h"
+#include "archive/hold_mirror.h"
 #include "archive/index_preloader.h"
 #include "archive/index_rebuilder.h"
 #include "archive/oldest_footage.h"
@@ -51,6 +51,7 @@ class Storage {
  private:
   DataFiles& files_;
   HoldStore holds_;
+  HoldMirror hold_mirror_{files_, holds_};
   ExtentIndex index_;
   IndexRebuilder rebuilder_;
   SegmentLog log_;

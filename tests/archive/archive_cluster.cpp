@@ -369,12 +369,12 @@ ArchiveTimeline ArchiveCluster::query_dated_timeline(CameraId camera, UtcTime st
 
 std::map<BlockKey, DiskCopy> ArchiveCluster::find_intact_copies(std::uint32_t node) {
   // The last copy of a block is the one that the node reads.
-  std::map<std::pair<bool, FileNumber>, std::pair<DiskIndex, std::string>> files;
+  std::multimap<std::pair<bool, FileNumber>, std::pair<DiskIndex, std::string>> files;
   for (DiskIndex disk = 0; disk < archives_[node]->disks.size(); ++disk) {
     for (const std::string& name : get_disk(node, disk).list_files()) {
       const auto parsed = parse_file_name(name);
       if (parsed && parsed->second != FileKind::kPartial)
-        files[{parsed->second == FileKind::kSegment, parsed->first}] = {disk, name};
+        files.insert({{parsed->second == FileKind::kSegment, parsed->first}, {disk, name}});
     }
   }
   std::map<BlockKey, DiskCopy> copies;

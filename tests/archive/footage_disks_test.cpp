@@ -296,6 +296,19 @@ TEST_F(SoleArchiveDisks, FullDisksDeleteTheOldestFootageAndOneFullDiskNone) {
   EXPECT_THAT(sequences, testing::IsSupersetOf(make_sequences(680, 900)));
 }
 
+TEST_F(SoleArchiveDisks, LostDataDirectoryKeepsTheHoldsAndTheirExpiredFootage) {
+  cluster.add_hold(make_hold(1, 0, 100));
+  cluster.get_config(0).retention = 16s;
+  cluster.restart_node(0);
+  cluster.store_cameras(1, 100, 300, 200ms);
+  ASSERT_THAT(cluster.read_blocks({.camera = 2}).sequences, IsEmpty());
+  lose_data_directory();
+  cluster.start_node(0);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.read_blocks({.camera = 1}).sequences, make_sequences(0, 100));
+  EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
+}
+
 TEST_F(SoleArchiveDisks, FullDataDirectoryDeletesNoFootage) {
   cluster.get_disk(0).set_full(true);
   store_blocks(5);

@@ -11,13 +11,19 @@ class MetricSet {
  public:
   explicit MetricSet(const DirectoryIndex& directory) : directory_(directory) {}
 
-  // A sample whose first label is `camera` or `node` also gets `site_id`, if that node has one.
-  template <typename Number>
-  void add_sample(const std::string& name, std::string_view help, Number value, Labels labels = {}) {
+  // Lists the metric even if it gets no sample.
+  prometheus::MetricFamily& add_family(const std::string& name, std::string_view help) {
     prometheus::MetricFamily& family = families_[name];
     family.name = "ridgeline_" + name;
     family.help = help;
     family.type = is_counter(name) ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    return family;
+  }
+
+  // A sample whose first label is `camera` or `node` also gets `site_id`, if that node has one.
+  template <typename Number>
+  void add_sample(const std::string& name, std::string_view help, Number value, Labels labels = {}) {
+    prometheus::MetricFamily& family = add_family(name, help);
     if (!labels.empty() && (labels.front().name == "camera" || labels.front().name == "node")) {
       const auto node = parse_node_id((labels.front().name == "camera" ? "camera:" : "") + labels.front().value);
       const std::string site_id = directory_.get_site_id(node.value());
@@ -100,14 +106,16 @@ void add_health_metrics(const HealthSnapshot& health, MetricSet& metrics) {
     metrics.add_sample("archive_used_bytes", "Size of the node's data files.", state.used_bytes, labels);
     metrics.add_sample("archive_oldest_footage_age_seconds", "How far back the node's footage reaches.",
                        to_seconds(state.oldest_footage_age), labels);
-    for (const archive::DiskStatus& disk : state.disks) {
-      const Labels disk_labels{{"node", to_string(archive.node)}, {"disk", disk.name}};
-      metrics.add_sample("archive_disk_writable", "0 while a footage disk is offline or read-only.", disk.is_writable,
-                         disk_labels);
-      metrics.add_sample("archive_disk_slow", "1 while a footage disk is too slow to get new footage.", disk.is_slow,
-                         disk_labels);
-      metrics.add_sample("archive_disk_free_bytes", "Free space of a footage disk.", disk.free_bytes, disk_labels);
-    }
+    const auto add_disk_samples = [&](const std::string& name, std::string_view help, auto field) {
+      metrics.add_family(name, help);
+      for (const archive::DiskStatus& disk : state.disks)
+        metrics.add_sample(name, help, disk.*field, {{"node", to_string(archive.node)}, {"disk", disk.name}});
+    };
+    add_disk_samples("archive_disk_writable", "0 while a footage disk is offline or read-only.",
+                     &archive::DiskStatus::is_writable);
+    add_disk_samples("archive_disk_slow", "1 while a footage disk is too slow to get new footage.",
+                     &archive::DiskStatus::is_slow);
+    add_disk_samples("archive_disk_free_bytes", "Free space of a footage disk.", &archive::DiskStatus::free_bytes);
   }
 }
 
