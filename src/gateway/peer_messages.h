@@ -102,6 +102,8 @@ struct GatewayHealth {
   Position position;
   // The peers whose heartbeats are overdue at the sender.
   std::vector<GatewayId> suspects;
+  // Those that have been silent for longer than a large message takes on a busy link.
+  std::vector<GatewayId> lost_peers;
   // How long the receiver's latest heartbeat was queued on its way to the sender.
   Duration queue_delay{};
 };

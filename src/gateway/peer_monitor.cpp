@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kSilenceTimeout = 300ms;
 // A tunnel then opens before the peer's routes are retracted.
 constexpr Duration kSuspicionTimeout = 150ms;
+// Each change of distributor repeats video on the link, so a keyframe that delays the heartbeats must not cause one.
+constexpr Duration kLossTimeout = 1s;
 // A relay has routes to three gateways, so the peers whose routes this gateway can retract are well within this count.
 constexpr std::size_t kNearPeerCount = 9;
 // An archive node does not answer during a slow sync.
@@ -95,6 +97,7 @@ void PeerMonitor::find_near_peers() {
 
 void PeerMonitor::update_monitoring(MonotonicTime now) {
   suspects_.clear();
+  lost_peers_.clear();
   for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
     if (!is_peer({Role::kGateway, gateway})) continue;
     Peer& peer = peers_[gateway];
@@ -105,6 +108,7 @@ void PeerMonitor::update_monitoring(MonotonicTime now) {
     const bool is_suspect = now - std::max(peer.get_silence_start(), boot_time_) >= kSuspicionTimeout;
     has_new_suspect_ |= !std::exchange(peer.is_suspect, is_suspect) && is_suspect;
     if (is_suspect) suspects_.push_back(gateway);
+    if (now - peer.get_silence_start() >= kLossTimeout) lost_peers_.push_back(gateway);
   }
 }
 
@@ -213,34 +217,31 @@ void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
   if (peer.health.has_radio) receiver_.retract_gateway(now, gateway);
 }
 
-std::vector<GatewayId> PeerMonitor::list_reported_suspects(MonotonicTime now) const {
-  // A gateway that has just started, resumed or been cut off suspects everyone.
-  return is_in_grace_period(now) || viewer_heartbeat_.is_isolated ? std::vector<GatewayId>() : suspects_;
-}
-
 GatewayHealth PeerMonitor::make_health(MonotonicTime now, GatewayId receiver) const {
+  // A gateway that has just started, resumed or been cut off suspects everyone.
+  const bool is_reliable = !is_in_grace_period(now) && !viewer_heartbeat_.is_isolated;
   return {.has_radio = has_radio_,
           .is_radio_working = receiver_.is_radio_working(now),
           .is_isolated = viewer_heartbeat_.is_isolated,
           .is_monitoring = peers_[receiver].monitoring_start_time != kNever,
           .position = position_,
-          .suspects = list_reported_suspects(now),
+          .suspects = is_reliable ? suspects_ : std::vector<GatewayId>(),
+          .lost_peers = lost_peers_,
           .queue_delay = peers_[receiver].inbound_path.get_queue_delay(now)};
 }
 
 std::optional<GatewayId> PeerMonitor::find_distributor(CameraId camera, std::optional<GatewayId> source) const {
   if (viewer_gateways_.empty()) return std::nullopt;
-  const auto is_cut_off = [&](bool is_isolated, const std::vector<GatewayId>& suspects) {
-    return is_isolated || std::ranges::count(suspects, source) > 0;
+  const auto is_cut_off = [&](bool is_isolated, const std::vector<GatewayId>& lost_peers) {
+    return is_isolated || std::ranges::count(lost_peers, source) > 0;
   };
   std::vector<ViewerGateway> gateways;
   for (const GatewayId gateway : viewer_gateways_) {
     const Peer& peer = peers_[gateway];
     if (gateway == self_) {
-      gateways.push_back({self_, position_,
-                          is_cut_off(viewer_heartbeat_.is_isolated, list_reported_suspects(pauses_.get_poll_time()))});
+      gateways.push_back({self_, position_, is_cut_off(viewer_heartbeat_.is_isolated, lost_peers_)});
     } else if (peer.is_connected && !peer.is_unreachable) {
-      gateways.push_back({gateway, peer.health.position, is_cut_off(peer.health.is_isolated, peer.health.suspects)});
+      gateways.push_back({gateway, peer.health.position, is_cut_off(peer.health.is_isolated, peer.health.lost_peers)});
     }
   }
   // A radio gateway can do without them.

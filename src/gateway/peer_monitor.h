@@ -113,7 +113,6 @@ class PeerMonitor {
   [[nodiscard]] bool reaches_archive_majority(MonotonicTime now) const;
   [[nodiscard]] bool is_in_minority(MonotonicTime now) const;
   [[nodiscard]] bool may_hide_saving_gateway(MonotonicTime now) const;
-  [[nodiscard]] std::vector<GatewayId> list_reported_suspects(MonotonicTime now) const;
   void find_near_peers();
   void update_monitoring(MonotonicTime now);
   void update_isolation(MonotonicTime now);
@@ -131,6 +130,7 @@ class PeerMonitor {
   // Those known to have no radio, which may include this one.
   std::set<GatewayId> viewer_gateways_;
   std::vector<GatewayId> suspects_;
+  std::vector<GatewayId> lost_peers_;
   bool has_new_suspect_ = false;
   // By archive ID.
   std::vector<MonotonicTime> archive_input_times_;

@@ -21,6 +21,7 @@ enum class SeedStream : std::uint8_t {
   kMembershipCampaign,
   kRadioCampaign,
   kDiskCampaign,
+  kUplinkCampaign,
 };
 
 constexpr std::uint64_t derive_seed(std::uint64_t seed, SeedStream stream) {

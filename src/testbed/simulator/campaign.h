@@ -22,6 +22,8 @@ std::string generate_membership_scenario(std::uint64_t seed);
 std::string generate_disk_scenario(std::uint64_t seed);
 // The dense map with a rate per link, sectors or shared channels, and rain.
 std::string generate_radio_scenario(std::uint64_t seed);
+// The dense map with viewer gateways, narrow wired links, and faults of the nodes that pass blocks on.
+std::string generate_uplink_scenario(std::uint64_t seed);
 
 // Writes `text` to OUTPUT_DIRECTORY/scenario.toml and simulates it there, on the calling thread.
 // Returns what is wrong with the run, if anything. Throws what run_simulation() throws.

@@ -109,6 +109,35 @@ class ScenarioGenerator {
     }
   }
 
+  void append_uplink_scenario() {
+    viewer_gateway_count_ = choose({0, 2, 2, 3});
+    append_dense_topology();
+    append_fifo_radio();
+    append_workload();
+    append("\n[wired]\ndelay_ms = {}\n", choose({0, 0, 5, 20}));
+    // One archive copy and two recording viewers' need three times the video, and heartbeats about 0.5 Mbit/s.
+    const double video_mbit_s = camera_count_ * bitrate_kbit_s_ / 1000.0;
+    for (int gateway = 0; gateway < gateway_count_; ++gateway) {
+      if (random_.draw_bernoulli(0.3)) continue;
+      append_event("throttle_wired", fmt::format("gateway:{}", gateway), 0, kDurationS);
+      append("rate_mbit_s = {:.3f}\n",
+             0.8 + video_mbit_s * (viewer_gateway_count_ > 0 ? 1 : 3) * random_.draw_uniform(1.5, 3));
+    }
+    if (viewer_gateway_count_ > 0) {
+      // Always the same one, since viewers need a working one.
+      const std::string target = fmt::format("gateway:{}", gateway_count_ + draw_integer(0, viewer_gateway_count_ - 1));
+      for (int count = draw_integer(1, 3); count > 0; --count)
+        append_transient_event(choose({"kill", "pause", "isolate_wired", "clock_step"}), target);
+    }
+    if (random_.draw_bernoulli(0.5)) {
+      append_transient_event("throttle_wired", draw_node("archive", archive_count_));
+      append("rate_mbit_s = {}\n", choose({0.2, 1.0}));
+    }
+    append_wired_faults();
+    for (int count = choose({0, 1, 3}); count > 0; --count) append_partition();
+    if (random_.draw_bernoulli(0.3)) append_camera_fault();
+  }
+
   std::string take_text() { return fmt::format("drain_s = {}\n{}", drain_s_, text_); }
 
  private:
@@ -139,6 +168,7 @@ class ScenarioGenerator {
     append("\n[topology]\nwidth_km = {}\nheight_km = {}\nrelay_count = {}\n", width_km_, height_km_,
            width_km_ * height_km_ * 2 / 3);
     append("camera_count = {}\narchive_count = {}\n", camera_count_, archive_count_);
+    if (viewer_gateway_count_ > 0) append("viewer_gateway_count = {}\n", viewer_gateway_count_);
     // The gateways stand in the west, so that routes have several hops.
     append("camera_hops = [2, 12]\ngateway_positions_km = [");
     for (int gateway = 0; gateway < gateway_count_; ++gateway) {
@@ -254,8 +284,8 @@ class ScenarioGenerator {
 
   void append_workload() {
     const bool is_night = random_.draw_bernoulli(0.15);
-    append("\n[video]\nbitrate_spread = 0.3\nbitrate_kbit_s = {}\n",
-           is_night ? draw_integer(10, 40) : draw_integer(50, 300));
+    bitrate_kbit_s_ = is_night ? draw_integer(10, 40) : draw_integer(50, 300);
+    append("\n[video]\nbitrate_spread = 0.3\nbitrate_kbit_s = {}\n", bitrate_kbit_s_);
     append("frame_rate = {}\n", is_night ? choose({2, 5}) : choose({10, 15, 30}));
     append("gop_s = {}\n", is_night ? choose({2.0, 4.8}) : choose({0.5, 1.0, 2.0}));
     append("substream_ratio = {}\n", choose({0.1, 0.1, 0.0}));
@@ -347,10 +377,11 @@ class ScenarioGenerator {
 
   // Cuts the wired link between any two of the gateways and archive nodes.
   void append_partition() {
-    const int node_count = gateway_count_ + archive_count_;
+    const int gateway_count = gateway_count_ + viewer_gateway_count_;
+    const int node_count = gateway_count + archive_count_;
     const auto format_node = [&](int index) {
-      return index < gateway_count_ ? fmt::format("gateway:{}", index)
-                                    : fmt::format("archive:{}", index - gateway_count_);
+      return index < gateway_count ? fmt::format("gateway:{}", index)
+                                   : fmt::format("archive:{}", index - gateway_count);
     };
     const int index = draw_integer(0, node_count - 1);
     append_transient_event("partition", format_node(index));
@@ -442,6 +473,8 @@ class ScenarioGenerator {
   int camera_count_ = 0;
   int gateway_count_ = 0;
   int archive_count_ = 0;
+  int viewer_gateway_count_ = 0;
+  int bitrate_kbit_s_ = 0;
 };
 
 }  // namespace
@@ -461,6 +494,12 @@ std::string generate_membership_scenario(std::uint64_t seed) {
 std::string generate_radio_scenario(std::uint64_t seed) {
   ScenarioGenerator generator(seed, SeedStream::kRadioCampaign, to_seconds(kRecoveryDrain));
   generator.append_radio_scenario();
+  return generator.take_text();
+}
+
+std::string generate_uplink_scenario(std::uint64_t seed) {
+  ScenarioGenerator generator(seed, SeedStream::kUplinkCampaign, to_seconds(kRecoveryDrain));
+  generator.append_uplink_scenario();
   return generator.take_text();
 }
 
