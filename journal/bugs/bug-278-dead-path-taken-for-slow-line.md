@@ -6,5 +6,5 @@
 - **Fix.** The C++ transport reports a large message's progress, so 1 s without a byte is a dead path, which the client [leaves](bug-277-client-returns-to-bad-path.md) as
   `gateway_failover`. If the next connection is delayed too, the cause becomes `slow_connection`.
 - **Test.** `BadPath.ViewerReportsADeadPathAsAFailover`. The script played the main stream for 30 of 30 s.
-- **Limits.** A browser cannot see progress. The console leaves the path at its first stall, after 1.7 s, and calls that one stall `slow_connection`. Without another
-  connection that has been healthy for 3 s, both clients behave as before. The console's label has an expected-failure test in `web/tests/unit/failover.test.ts`.
+- **The console** now has the same rule, without the progress: 1 s without a message is a dead path, unless the line is known to be slow or the standby's heartbeats
+  wait too. Without another connection that has been healthy for 3 s, both clients wait for 3 s. Its tests are `tests/client/failover_vectors.json` and one in `web/tests/unit/failover.test.ts`.

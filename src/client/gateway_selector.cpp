@@ -32,10 +32,6 @@ constexpr Duration kFollowBackoff = 10s;
 constexpr Duration kDeadPathTimeout = 1s;
 // A path that goes silent this soon after it has connected loses video packets. After a longer time it was cut.
 constexpr Duration kLossyPathUptime = 3s;
-// Only video shows whether a path has recovered, and each attempt can freeze it for kLiveDeadline.
-constexpr Duration kMinAvoidance = 30s;
-constexpr Duration kMaxAvoidance = 480s;
-constexpr int kAvoidanceFactor = 4;
 // For this long after its own fault, a path is no alternative. That ends the attempts on a line that is slow as a
 // whole.
 constexpr Duration kPathFaultMemory = 120s;
@@ -51,7 +47,7 @@ bool GatewaySelector::Link::is_responsive(MonotonicTime now) const {
 }
 
 GatewaySelector::GatewaySelector(WiredNetwork& network, MonotonicTime now, const std::vector<GatewayId>& gateways)
-    : network_(network), start_time_(now), last_poll_time_(now), last_active_input_time_(now) {
+    : network_(network), start_time_(now), pauses_(kResponseTimeout, now), last_active_input_time_(now) {
   for (const GatewayId gateway : gateways) links_.push_back({.gateway = {Role::kGateway, gateway}});
 }
 
@@ -169,7 +165,7 @@ bool GatewaySelector::is_active_isolated() const { return active_ != nullptr && 
 
 bool GatewaySelector::is_retry(MonotonicTime now, const Connection& connection) const {
   const Link* link = find_link(connection);
-  return link != nullptr && now - link->path.avoidance_end_time < kMinAvoidance;
+  return link != nullptr && link->path.avoidance.is_remembered(now);
 }
 
 bool GatewaySelector::is_reported_reachable(MonotonicTime now, const Connection& connection) const {
@@ -248,9 +244,7 @@ void GatewaySelector::close(Link& link) {
 
 // Time in which this process did not run is not a gateway's silence.
 void GatewaySelector::discount_own_pause(MonotonicTime now) {
-  const Duration pause = now - std::exchange(last_poll_time_, now);
-  if (pause < kResponseTimeout) return;
-  pause_end_time_ = now;
+  const Duration pause = pauses_.poll(now);
   if (pause >= kLongPauseDuration) slow_failure_time_ = now;
   last_active_input_time_ = std::min(now, last_active_input_time_ + pause);
   for (Link& link : links_) link.last_input_time = std::min(now, link.last_input_time + pause);
@@ -287,7 +281,7 @@ void GatewaySelector::maintain_connections(MonotonicTime now) {
 
 // Returns true if the link is slow or silent while another one could replace it. Unless it was cut, it is then avoided.
 bool GatewaySelector::detect_bad_path(MonotonicTime now, Link& link, bool is_expired) {
-  const bool has_delay = std::exchange(link.has_new_delay, false) && now - pause_end_time_ >= kRedialTimeout;
+  const bool has_delay = std::exchange(link.has_new_delay, false) && !pauses_.has_paused(now, kRedialTimeout);
   const bool is_dead = is_expired || (now - link.last_input_time >= kDeadPathTimeout && !is_line_slow(now));
   // A delay during or just after a cut says nothing about the path's rate.
   const bool shows_low_rate =
@@ -319,21 +313,19 @@ bool GatewaySelector::detect_bad_path(MonotonicTime now, Link& link, bool is_exp
     return false;
   }
   path.fault_time = now;
-  path.avoidance_duration =
-      is_retried ? std::min(kAvoidanceFactor * path.avoidance_duration, kMaxAvoidance) : kMinAvoidance;
-  path.avoidance_end_time = now + path.avoidance_duration;
+  path.avoidance.record_failure(now);
   (is_dead ? presumed_failure_time_ : slow_failure_time_) = now;
   return true;
 }
 
 // If the last alternative is slow too, the video may need all paths together.
 void GatewaySelector::end_avoidance(MonotonicTime now) {
-  for (Link& link : links_) link.path.avoidance_end_time = std::min(link.path.avoidance_end_time, now);
+  for (Link& link : links_) link.path.avoidance.cancel_delay(now);
 }
 
 // A bad path is better than none, so only while another gateway can forward the video.
 bool GatewaySelector::is_avoided(MonotonicTime now, const Link& link) const {
-  return now < link.path.avoidance_end_time && std::ranges::any_of(links_, [&](const Link& other) {
+  return link.path.avoidance.is_waiting(now) && std::ranges::any_of(links_, [&](const Link& other) {
            return &other != &link && other.heartbeat && !other.heartbeat->is_isolated &&
                   std::ranges::count(other.heartbeat->unreachable_gateways, link.id) == 0;
          });

@@ -3,6 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "core/exponential_backoff.h"
+#include "core/pause_detector.h"
 #include "wire/ack_sender.h"
 
 namespace ridgeline {
@@ -79,8 +81,8 @@ class GatewaySelector {
   struct PathHistory {
     // When a connection last was slow, or was closed for its path.
     MonotonicTime fault_time = kDistantPast;
-    MonotonicTime avoidance_end_time = kDistantPast;
-    Duration avoidance_duration{};
+    // Only video shows whether a path has recovered, and each attempt can freeze it for kLiveDeadline.
+    ExponentialBackoff avoidance{30s, 8min, 30s};
   };
   struct Link {
     NodeId gateway;
@@ -138,12 +140,11 @@ class GatewaySelector {
 
   WiredNetwork& network_;
   MonotonicTime start_time_;
-  MonotonicTime last_poll_time_;
+  PauseDetector pauses_;
   std::vector<Link> links_;
   Link* active_ = nullptr;
   MonotonicTime last_active_input_time_;
   MonotonicTime slow_line_time_ = kDistantPast;
-  MonotonicTime pause_end_time_ = kDistantPast;
   // When this client's long pause or a slow connection last ended a connection.
   MonotonicTime slow_failure_time_ = kDistantPast;
   MonotonicTime presumed_failure_time_ = kDistantPast;

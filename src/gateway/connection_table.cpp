@@ -188,7 +188,7 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   // The peer's bound of this gateway's clock lags by the delay toward it.
   connection.subscriber.record_round_trip(std::max(0us, now - heartbeat.receiver_time));
   services_.uplink.record_peer_heartbeat(peer, heartbeat.receiver_time);
-  services_.network.record_heartbeat(peer, now - heartbeat.receiver_time);
+  services_.network.record_heartbeat(now, peer, now - heartbeat.receiver_time);
   services_.monitor.record_info(peer, heartbeat.info);
   services_.clock.add_vote({Role::kGateway, peer}, now, heartbeat.sender_utc,
                            std::max(0us, now - heartbeat.receiver_time));

@@ -1,5 +1,7 @@
 #include "gateway/peer_router.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace ridgeline {
@@ -20,9 +22,6 @@ constexpr Duration kTunnelSilenceTimeout = 250ms;
 constexpr Duration kTunnelLagTimeout = 2 * kMaxDirectLagDuration;
 // A link that goes silent again this soon is lossy. After a longer time it was cut, and is better than a tunnel.
 constexpr Duration kLossyLinkUptime = 2s;
-constexpr Duration kMinRedialDelay = 10s;
-constexpr Duration kMaxRedialDelay = 160s;
-constexpr int kRedialDelayFactor = 4;
 // After a pause, this gateway reads old heartbeats and probes, and its peers report on the pause for a round trip.
 constexpr Duration kPauseGracePeriod = 300ms;
 constexpr Duration kTrafficInterval = 1s;
@@ -65,7 +64,9 @@ PeerRouter::PeerRouter(const NodeContext& context, std::uint32_t gateway_count, 
       peers_(gateway_count, Peer{context.boot_time}),
       backoffs_(gateway_count),
       capacity_tests_(gateway_count),
-      next_tunnel_id_(static_cast<std::uint64_t>(context.boot_id)) {}
+      next_tunnel_id_(static_cast<std::uint64_t>(context.boot_id)),
+      pauses_(kProbeDelay),
+      log_warning_(context.log_warning) {}
 
 void PeerRouter::disconnect(NodeId node) {
   if (is_peer(node)) {
@@ -90,8 +91,9 @@ std::size_t PeerRouter::get_backlog_bytes(NodeId node) const {
 
 void PeerRouter::handle_connected(MonotonicTime now, NodeId node) {
   if (is_peer(node)) {
+    if (is_tunneled(node)) log_warning_(fmt::format("the direct link to {} is in use again", to_string(node)));
     peers_[node.index] = {now};
-    backoffs_[node.index].end_time = kDistantPast;
+    backoffs_[node.index].delay.cancel_delay(now);
   }
   if (node.role == Role::kArchive) connected_archives_.insert(node);
   listener_.handle_connected(now, node);
@@ -113,7 +115,7 @@ void PeerRouter::handle_message(MonotonicTime now, NodeId node, const Message& m
 }
 
 void PeerRouter::send_probes(MonotonicTime now) {
-  if (now - std::exchange(last_poll_time_, now) >= kProbeDelay) pause_end_time_ = now;
+  pauses_.poll(now);
   if (now - traffic_interval_start_time_ >= kTrafficInterval) {
     traffic_interval_start_time_ = now;
     for (CapacityTest& test : capacity_tests_) test.previous_sent_bytes = std::exchange(test.sent_bytes, 0);
@@ -131,12 +133,6 @@ void PeerRouter::send_probes(MonotonicTime now) {
   }
 }
 
-void PeerRouter::record_heartbeat(GatewayId gateway, Duration age) {
-  Peer& peer = peers_[gateway];
-  peer.heartbeat_age = age;
-  peer.min_heartbeat_age = std::min(peer.min_heartbeat_age, age);
-}
-
 void PeerRouter::poll_peer(MonotonicTime now, GatewayId gateway) {
   const bool is_silent = needs_tunnel(now, gateway);
   if (const Duration lag = get_lag(now, gateway); lag > 0us && !is_silent) {
@@ -144,7 +140,7 @@ void PeerRouter::poll_peer(MonotonicTime now, GatewayId gateway) {
     if (!connected_archives_.empty()) transport_.send(get_archive(lag_probe_index_), make_probe(now, gateway, lag));
   }
   if (is_silent && now - peers_[gateway].last_input_time >= kTunnelSilenceTimeout) redial_peer(gateway);
-  if (now >= backoffs_[gateway].end_time) redial_peer(gateway);
+  if (!backoffs_[gateway].delay.is_waiting(now)) redial_peer(gateway);
 }
 
 void PeerRouter::record_lag(MonotonicTime now, GatewayId gateway) {
@@ -173,15 +169,13 @@ bool PeerRouter::needs_tunnel(MonotonicTime now, GatewayId gateway) const {
 }
 
 // Whether this gateway has just been too busy to send heartbeats, which looks like a bad link to both sides.
-bool PeerRouter::has_paused(MonotonicTime now) const {
-  return now - last_poll_time_ >= kProbeDelay || now - pause_end_time_ < kPauseGracePeriod;
-}
+bool PeerRouter::has_paused(MonotonicTime now) const { return pauses_.has_paused(now, kPauseGracePeriod); }
 
 // The age of the peer's last heartbeat, or zero if that is usual for the connection, or out of date.
 Duration PeerRouter::get_lag(MonotonicTime now, GatewayId gateway) const {
   const Peer& peer = peers_[gateway];
   const bool is_current = now - peer.last_input_time < kProbeDelay && !has_paused(now);
-  return is_current && peer.heartbeat_age - kMinLag >= peer.min_heartbeat_age ? peer.heartbeat_age : 0us;
+  return is_current && peer.path.get_queue_delay(now) >= kMinLag ? peer.path.get_latest_delay() : 0us;
 }
 
 NodeId PeerRouter::get_archive(std::size_t index) const {
@@ -268,21 +262,23 @@ bool PeerRouter::check_capacity(MonotonicTime now, NodeId archive, GatewayId gat
 }
 
 bool PeerRouter::is_repeated_failure(MonotonicTime now, GatewayId gateway, bool is_silent) const {
-  return backoffs_[gateway].delay && now - peers_[gateway].open_time < (is_silent ? kLossyLinkUptime : kMinRedialDelay);
+  return backoffs_[gateway].has_failed &&
+         now - peers_[gateway].open_time < (is_silent ? kLossyLinkUptime : kMinRedialDelay);
 }
 
 void PeerRouter::start_backoff(MonotonicTime now, GatewayId gateway, bool is_silent) {
   RedialBackoff& backoff = backoffs_[gateway];
-  if (is_repeated_failure(now, gateway, is_silent)) {
-    backoff.delay = std::clamp(kRedialDelayFactor * *backoff.delay, kMinRedialDelay, kMaxRedialDelay);
-  } else {
-    // A dead link accepts no redial until it works again.
-    backoff.delay = is_silent ? 0us : kMinRedialDelay;
-  }
-  backoff.end_time = now + *backoff.delay;
+  const bool is_repeated = is_repeated_failure(now, gateway, is_silent);
+  if (!is_repeated) backoff.delay = RedialBackoff{}.delay;
+  // A dead link accepts no redial until it works again.
+  if (is_repeated || !is_silent) backoff.delay.record_failure(now);
+  backoff.has_failed = true;
 }
 
 void PeerRouter::open_tunnel(MonotonicTime now, NodeId node, const Tunnel& tunnel) {
+  if (!is_tunneled(node))
+    log_warning_(fmt::format("the link to {} is silent or slow: tunneling through {}", to_string(node),
+                             to_string(tunnel.archive)));
   peers_[node.index] = {.last_input_time = now, .tunnel = tunnel, .needs_redial = peers_[node.index].needs_redial};
   listener_.handle_connected(now, node);
 }

@@ -3,7 +3,10 @@
 #include <set>
 #include <vector>
 
+#include "core/exponential_backoff.h"
 #include "core/node.h"
+#include "core/path_estimator.h"
+#include "core/pause_detector.h"
 #include "wire/peer_tunnel.h"
 
 namespace ridgeline {
@@ -42,13 +45,18 @@ class PeerRouter final : public WiredNetwork {
   void handle_message(MonotonicTime now, NodeId node, const Message& message);
 
   // `age` is an upper bound on the time that the peer's heartbeat took.
-  void record_heartbeat(GatewayId gateway, Duration age);
+  void record_heartbeat(MonotonicTime now, GatewayId gateway, Duration age) {
+    peers_[gateway].path.add_sample(now, age);
+  }
   // Looks for a tunnel to each silent or lagging peer, and redials when that is due. Call it at the interval of peer
   // heartbeats.
   void send_probes(MonotonicTime now);
   [[nodiscard]] int count_tunnels() const;
 
  private:
+  static constexpr Duration kMinRedialDelay = 10s;
+  static constexpr Duration kMaxRedialDelay = 160s;
+
   struct Tunnel {
     NodeId archive;
     std::uint64_t id = 0;
@@ -72,8 +80,8 @@ class PeerRouter final : public WiredNetwork {
     // Of the first of its consecutive probes.
     MonotonicTime first_probe_time = kNever;
     MonotonicTime open_time = last_input_time;
-    Duration heartbeat_age{};
-    Duration min_heartbeat_age = Duration::max();
+    // Of its heartbeats.
+    PathEstimator path;
     // Signs that the connection lags in either direction, and probe replies that were faster than it.
     EventRun lag;
     EventRun faster_replies;
@@ -82,9 +90,9 @@ class PeerRouter final : public WiredNetwork {
   };
   // A slow or lossy link accepts a redial at once, and fails only under load.
   struct RedialBackoff {
-    // Empty before the first failure.
-    std::optional<Duration> delay;
-    MonotonicTime end_time = kDistantPast;
+    // is_repeated_failure() decides when it starts anew.
+    ExponentialBackoff delay{kMinRedialDelay, kMaxRedialDelay, 24h};
+    bool has_failed = false;
     // When a tunnel last lagged. For a while after it, only a silent link gets a tunnel, and is redialed at once.
     MonotonicTime tunnel_failure_time = kDistantPast;
   };
@@ -129,8 +137,8 @@ class PeerRouter final : public WiredNetwork {
   std::vector<CapacityTest> capacity_tests_;
   std::set<NodeId> connected_archives_;
   std::uint64_t next_tunnel_id_;
-  MonotonicTime last_poll_time_ = kDistantPast;
-  MonotonicTime pause_end_time_ = kDistantPast;
+  PauseDetector pauses_;
+  std::function<void(std::string_view)> log_warning_;
   MonotonicTime traffic_interval_start_time_ = kDistantPast;
   // For get_archive().
   std::size_t next_probe_index_ = 0;

@@ -1,4 +1,4 @@
-// The counterpart of src/client/gateway_selector.cpp.
+// The counterpart of src/client/gateway_selector.cpp. Both must pass tests/client/failover_vectors.json.
 import {
   Connection,
   type ConnectionListener,
@@ -24,6 +24,10 @@ const FAILBACK_DELAY_MS = 3000;
 const FOLLOW_BACKOFF_MS = 10_000;
 /** Media that still arrives, however late, usually means a slow line, on which a move interrupts the other tiles too. */
 const MIN_MEDIA_SILENCE_MS = 1000;
+/** Another gateway can then still deliver the video in time. */
+const DEAD_PATH_TIMEOUT_MS = 1000;
+/** A path that goes silent this soon after its dial loses video packets. After a longer time it was cut. */
+const LOSSY_PATH_UPTIME_MS = 3000;
 /** Only video shows whether a path has recovered, and each attempt can freeze it for 2 s. */
 const MIN_AVOIDANCE_MS = 30_000;
 const MAX_AVOIDANCE_MS = 480_000;
@@ -232,8 +236,7 @@ export class GatewaySelector {
   }
 
   /**
-   * Returns true, and starts to avoid the link, if it is slow or silent while another one could replace it. A browser
-   * does not report the progress of a large message, so a dead path looks slow until it expires.
+   * Returns true if the link is slow or silent while another one could replace it. Unless it was cut, it is then avoided.
    */
   private detectBadPath(nowMs: number, link: Link, isExpired: boolean): boolean {
     const { connection } = link;
@@ -244,7 +247,8 @@ export class GatewaySelector {
     const isDelayed = (connection.hasNewDelay || isStillDelayed) && nowMs - this.pauseEndTimeMs >= SILENCE_TIMEOUT_MS;
     connection.hasNewDelay = false;
     if (isDelayed) connection.delayTimeMs = isFrozen ? -Infinity : nowMs;
-    if ((!isDelayed && !isExpired) || this.hasFailed(nowMs, connection)) return false;
+    const isDead = isExpired || (nowMs - connection.lastInputTimeMs >= DEAD_PATH_TIMEOUT_MS && !this.isLineSlow);
+    if ((!isDelayed && !isDead) || this.hasFailed(nowMs, connection)) return false;
     const hasAlternative = this.links.some(
       (other) =>
         other !== link &&
@@ -255,6 +259,9 @@ export class GatewaySelector {
         nowMs - other.pathFaultTimeMs >= PATH_FAULT_MEMORY_MS &&
         !this.isAvoided(nowMs, other.connection),
     );
+    // A path that was cut answers no redial until it works again, and the alternative may be slow.
+    const hasWorked = connection.lastInputTimeMs - link.dialTimeMs >= LOSSY_PATH_UPTIME_MS;
+    if (!isDelayed && hasWorked && !this.isRetry(nowMs, connection)) return hasAlternative;
     // A delay during or just after a cut says nothing about the path's rate.
     const isCut =
       nowMs - connection.lastInputTimeMs >= MIN_MEDIA_SILENCE_MS ||
@@ -266,12 +273,12 @@ export class GatewaySelector {
       return false;
     }
     const minSilenceMs = this.isLineSlow ? SILENCE_TIMEOUT_MS : MIN_MEDIA_SILENCE_MS;
-    if (!isExpired && nowMs - connection.lastMediaTimeMs < minSilenceMs) return false;
+    if (!isDead && nowMs - connection.lastMediaTimeMs < minSilenceMs) return false;
     link.avoidanceMs = this.isRetry(nowMs, connection)
       ? Math.min(AVOIDANCE_FACTOR * link.avoidanceMs, MAX_AVOIDANCE_MS)
       : MIN_AVOIDANCE_MS;
     link.avoidanceEndTimeMs = nowMs + link.avoidanceMs;
-    if (!isExpired) this.slowFailureTimeMs = nowMs;
+    if (!isDead) this.slowFailureTimeMs = nowMs;
     return true;
   }
 

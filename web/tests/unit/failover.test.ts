@@ -34,10 +34,10 @@ it("resumes at the cursor, without duplicates, when the connection closes", () =
   assert.deepEqual(received, [0n, 1n, 2n]);
 });
 
-it("leaves a silent gateway after 300 ms if the standby confirms, and otherwise after 3 s", () => {
+it("leaves a silent gateway after 300 ms if the standby confirms, and otherwise once the standby has worked for 3 s", () => {
   for (const [unreachable, timeoutMs] of [
     [[0], 300],
-    [[], 3000],
+    [[], 2500],
   ] as const) {
     const { network, first, second, getActiveIndex } = startStream();
     first.isUp = false;
@@ -164,8 +164,10 @@ it("reports a dead path to one gateway as a failover", () => {
   assert.equal(causes.length, 0);
   network.gateways[0]!.isUp = false;
   assert.deepEqual(listActiveIndices(network, 10_000, [0]), [0, 1]);
-  assert.match(causes.join(), /^(slow_connection|gateway_failover)$/);
-  expectKnownBug(278, causes[0] === "gateway_failover");
+  assert.deepEqual(
+    causes.filter((cause) => cause !== "gateway_failover"),
+    [],
+  );
 });
 
 it("knows a gateway by the ID that it states, not by its index in the list", () => {
@@ -197,8 +199,8 @@ it("does not blame the gateway for closing the connection of a frozen page", () 
 });
 
 it("sends heartbeats while the gateway's wait behind a large message", () => {
-  const { network, first } = startStream();
-  first.isUp = false;
+  const { network, first, second } = startStream();
+  first.isUp = second.isUp = false;
   first.socket.sent.length = 0;
   network.runUntil(3000);
   assert.equal(first.socket.sent.filter((header) => header[1] === 0).length, 2);
