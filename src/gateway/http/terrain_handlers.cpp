@@ -99,7 +99,9 @@ std::string format_location(const MapSite& site, const Observation& observation,
 }  // namespace
 
 Task<> handle_get_terrain(Exchange& exchange) {
-  const std::string body = co_await use_terrain(exchange.server, format_terrain);
+  // The console needs this for its map, so it must not wait behind snapshots.
+  const auto format_body = [&store = exchange.server.terrain] { return format_terrain(*store.load_terrain()); };
+  const std::string body = co_await call_on(exchange.server.workers.choose_executor(), format_body);
   co_await exchange.connection.send_response(http::status::ok, kJsonType, body);
 }
 

@@ -276,11 +276,9 @@ export class Backend {
     const [{ sites }, terrain] = await Promise.all([
       this.callApi<{ sites: Site[] }>("sites"),
       // The console works without terrain.
-      this.callApi<Terrain>("terrain").catch((error: unknown) => {
-        if (hasErrorCode(error, "no_terrain")) return null;
-        if (hasErrorCode(error, "unreachable")) throw error;
-        return this.terrain.peek();
-      }),
+      this.callApi<Terrain>("terrain").catch((error: unknown) =>
+        hasErrorCode(error, "no_terrain") ? null : this.terrain.peek(),
+      ),
     ]);
     batch(() => {
       this.listedSites.value = sites;

@@ -35,8 +35,8 @@ function findOutages(
     const node = hops[index]?.node;
     if (!node || index === 0) continue;
     cutOffNodes.push(...hops.slice(0, index).map((hop) => hop.node));
-    if (!outages.has(node))
-      outages.set(node, finding?.kind === "break" ? "unreachable" : "unreachable, or a node behind it");
+    if (finding?.kind === "break") outages.set(node, "unreachable");
+    else if (!outages.has(node)) outages.set(node, "unreachable, or a node behind it");
   }
   for (const node of cutOffNodes) outages.delete(node);
   return outages;

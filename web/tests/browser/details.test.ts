@@ -88,6 +88,21 @@ describe("details", () => {
     await page.getByRole("button", { name: /Butte dark/ }).waitFor();
   });
 
+  it("pans with an arrow key while steering, and writes no negative zero", async (test) => {
+    const pose = { bearing_deg: 0, tilt_deg: -0.01, field_of_view_deg: 70, moving: false };
+    const page = await fixture.openConsole(
+      test,
+      "#/camera/2",
+      changeList("cameras", { steering: { pose, holder: null } }),
+    );
+    await page.getByText("tilt 0.0°").waitFor();
+    await page.getByRole("button", { name: "Steer" }).click();
+    await page.getByRole("button", { name: "Home", exact: true }).waitFor();
+    const [request] = await Promise.all([page.waitForRequest("**/steering*"), page.keyboard.press("ArrowLeft")]);
+    assert.ok(request.postDataJSON().pan < 0);
+    assert.equal(await page.locator(".recorded").count(), 0);
+  });
+
   it("fits a typed spot with its cameras, drops an old search error, and returns to all sites", async (test) => {
     const page = await fixture.openConsole(
       test,

@@ -276,8 +276,7 @@ describe("a steering lease", () => {
     const page = await openControls(test, 1);
     await page.route("**/api/v1/cameras", () => undefined);
     await page.route("**/steering*", (route) => route.fetch().catch(() => undefined));
-    await page.keyboard.press("ArrowLeft");
-    await getButton(page, "Stop steering").waitFor();
+    await getButton(page, "Pan left").click();
     await page.keyboard.press("Escape");
     await waitForRelease(1);
   });

@@ -56,6 +56,8 @@ for (const [device, options] of Object.entries({
       if (device === "phone") {
         const rows = page.locator(".aim-rows .row");
         await rows.first().waitFor();
+        // A list that scrolls by itself would take the page's swipes.
+        assert.equal(await page.$eval(".aim-rows", (list) => getComputedStyle(list).overflowY), "visible");
         assert.doesNotMatch((await rows.allInnerTexts()).join(), /Butte/);
         await page.getByLabel("Smoke height").selectOption("200");
         for (const name of ["Butte", "Peak"]) await rows.filter({ hasText: name }).click();

@@ -89,6 +89,14 @@ describe("the nodes that need service", () => {
     assert.equal(listProblems(["camera:0"], { last_picture_age_ms: 12_000 }, reports)[0], "camera:0: unreachable");
   });
 
+  it("keep a relay unreachable once its report is overdue too", () => {
+    const reports = [
+      { node: "relay:2", age_ms: 45_000 },
+      { node: "relay:3", age_ms: 5000 },
+    ];
+    assert.equal(listProblems([], { last_picture_age_ms: 20_000 }, reports).at(-1), "relay:2: unreachable");
+  });
+
   it("include a relay whose report is overdue, unless it carries a live camera", () => {
     const reports = ["relay:2", "relay:9"].map((node) => ({ node, age_ms: 45_000 }));
     assert.deepEqual(listProblems([], { stall_cause: null }, reports).slice(1), ["relay:9: no report for 45 s"]);
