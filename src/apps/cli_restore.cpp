@@ -24,6 +24,20 @@ struct RestoreOptions {
   std::vector<fs::path> backup_directories;
 };
 
+// Adds the footage disks below each directory, and drops repetitions.
+std::vector<fs::path> find_backup_directories(const std::vector<fs::path>& arguments) {
+  std::set<fs::path> directories;
+  for (const fs::path& argument : arguments) {
+    directories.insert(fs::canonical(argument));
+    for (const auto& entry :
+         fs::recursive_directory_iterator(argument, fs::directory_options::skip_permission_denied)) {
+      if (entry.path().filename().string().starts_with(archive::kIdentityPrefix) && entry.is_regular_file())
+        directories.insert(fs::canonical(entry.path().parent_path()));
+    }
+  }
+  return {directories.begin(), directories.end()};
+}
+
 void check_directories(const RestoreOptions& options, const NodeConfig& config) {
   if (config.id.role != Role::kArchive) {
     throw ConfigError(fmt::format("{} configures {}, but CONFIG must be an archive node's",
@@ -71,7 +85,8 @@ int print_result(const BackupImporter::Counts& counts) {
   return exit_status;
 }
 
-int restore_backup(const RestoreOptions& options) {
+int restore_backup(RestoreOptions options) {
+  options.backup_directories = find_backup_directories(options.backup_directories);
   const NodeConfig config = load_node_config(options.config_path);
   check_directories(options, config);
   std::vector<std::unique_ptr<FileSystem>> file_systems;

@@ -38,13 +38,22 @@ void BackupImporter::list_backup_files(std::span<const Disk> backup) {
   std::set<StorageTime> file_times;
   for (const Disk& directory : backup) {
     bool is_archive = false;
+    bool has_identity = false;
+    bool is_data_directory = false;
     for (const std::string& name : directory.file_system->list_files()) {
       const auto parsed = parse_file_name(name);
-      is_archive = is_archive || parsed || name.starts_with(kHoldFileName) || name.starts_with("index.sqlite");
+      has_identity = has_identity || name.starts_with(kIdentityPrefix);
+      is_data_directory = is_data_directory || name == kHoldFileName || name.starts_with("index.sqlite") ||
+                          (parsed && parsed->second == FileKind::kSegment);
+      is_archive = is_archive || parsed || has_identity || is_data_directory;
       names.push_back(name);
       if (!parsed) continue;
       file_times.insert(get_creation_time(parsed->first));
       backup_files_.push_back({parsed->first, parsed->second, directory.file_system});
+    }
+    if (has_identity && is_data_directory && backup.size() == 1) {
+      throw ConfigError(fmt::format(
+          "{} is of a node with footage disks, so list their copies as further BACKUP directories", directory.name));
     }
     if (!is_archive)
       throw ConfigError(fmt::format("{} has no files of an archive node, such as *.v1.chunks", directory.name));

@@ -27,7 +27,6 @@ constexpr std::size_t kMaxStripeCount = 4;
 constexpr std::uint64_t kFreeSpaceResolutionBytes = std::uint64_t{64} << 30;
 // Keeps sums from overflowing.
 constexpr std::uint64_t kMaxFreeBytes = std::uint64_t{1} << 53;
-constexpr std::string_view kIdentityPrefix = "node-";
 
 std::string find_identity(const std::vector<std::string>& names) {
   const auto name = std::ranges::find_if(names, [](const auto& other) { return other.starts_with(kIdentityPrefix); });

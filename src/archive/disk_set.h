@@ -10,6 +10,8 @@ namespace ridgeline::archive {
 using DiskIndex = std::uint32_t;
 // Has the log, the index and the holds. The others are footage disks.
 inline constexpr DiskIndex kDataDirectory = 0;
+// Starts the name of the empty file that the data directory and its footage disks share.
+inline constexpr std::string_view kIdentityPrefix = "node-";
 
 // Writes, syncs, reads and removes a new file. Throws the first error.
 void probe_disk(FileSystem& file_system, const std::string& file_name);

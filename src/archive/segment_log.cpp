@@ -191,7 +191,7 @@ std::uint64_t SegmentLog::get_backlog_unit_bytes() const {
 std::uint64_t SegmentLog::get_needed_free_bytes() const {
   std::uint64_t largest_bytes = 0;
   for (const FileNumber number : sealed_segments_) largest_bytes = std::max(largest_bytes, files_.get_size(number));
-  return std::max(2 * get_target_bytes(), largest_bytes + uncommitted_bytes_ + (commit_ ? commit_->size_bytes : 0));
+  return std::max(2 * get_target_bytes(), largest_bytes + count_unsynced_bytes());
 }
 
 bool SegmentLog::is_backlog_full() const {
@@ -201,8 +201,9 @@ bool SegmentLog::is_backlog_full() const {
          blocks_.size() >= (kMaxBacklogSegments + 1) * kMaxSegmentBlocks;
 }
 
+// The running commit counts, since its blocks return if it fails. Each retry would otherwise admit more.
 bool SegmentLog::is_commit_large() const {
-  return uncommitted_bytes_ >= std::min(kLargeCommitBytes, get_backlog_unit_bytes() / 2);
+  return count_unsynced_bytes() >= std::min(kLargeCommitBytes, get_backlog_unit_bytes() / 2);
 }
 
 bool SegmentLog::has_spare_capacity() const {

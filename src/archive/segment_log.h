@@ -91,6 +91,9 @@ class SegmentLog {
   };
 
   void recover_segment(FileNumber number);
+  [[nodiscard]] std::size_t count_unsynced_bytes() const {
+    return uncommitted_bytes_ + (commit_ ? commit_->size_bytes : 0);
+  }
   void abandon_commit(Commit commit);
   void seal_active_segment();
 

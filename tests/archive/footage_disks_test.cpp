@@ -309,6 +309,18 @@ TEST_F(SoleArchiveDisks, LostDataDirectoryKeepsTheHoldsAndTheirExpiredFootage) {
   EXPECT_THAT(cluster.read_blocks({}).sequences, IsEmpty());
 }
 
+TEST_F(SoleArchiveDisks, RestoreRefusesADataDirectoryWithoutItsDisksAndImportsARetiredDisk) {
+  cluster.add_hold(make_hold(1, 0, 100));
+  cluster.stop_node(0);
+  EXPECT_THROW(cluster.restore_backup(0, cluster.get_disk(0)), ConfigError);
+  const std::size_t retired_count = count_copies(kDiskCount);
+  cluster.get_config(0).disks.pop_back();
+  EXPECT_EQ(cluster.restore_backup(0, cluster.get_disk(0, kDiskCount)).restored_blocks, retired_count);
+  cluster.start_node(0);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  expect_all_footage();
+}
+
 TEST_F(SoleArchiveDisks, FullDataDirectoryDeletesNoFootage) {
   cluster.get_disk(0).set_full(true);
   store_blocks(5);

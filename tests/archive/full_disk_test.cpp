@@ -208,6 +208,15 @@ TEST(ArchiveSmallDisk, KeepsRecordingBesideTheWriteAheadLogOfTheIndex) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == 1500; }, 60s));
 }
 
+TEST(ArchiveRefill, StopsFetchingWhileCommitsFail) {
+  ArchiveCluster cluster({.segment_bytes = kSegmentBytes});
+  cluster.store_cameras(2, 0, 500);
+  cluster.set_disk_capacity(0, 0);
+  cluster.wipe_node(0);
+  cluster.run_for(20s);
+  EXPECT_LT(cluster.get_metric(0, "archive_blocks_repaired_total"), 100);
+}
+
 TEST(ArchiveRefill, ResumesWhenAFullDiskHasRoomAgain) {
   for (const bool is_restarted : {false, true}) {
     const TemporaryDirectory directory;

@@ -27,6 +27,15 @@ TEST_F(UpTest, RestoreCommandImportsIntoAStoppedNodeOnly) {
   fs::remove_all(node_directory / "data");
   EXPECT_THAT(run_restore(config_path, backup_directory), testing::ContainsRegex("success: restored [1-9]"));
   EXPECT_THAT(run_restore(config_path, backup_directory), HasSubstr("success: restored 0 blocks"));
+
+  // As a copy of a node with a footage disk below its data directory.
+  fs::remove_all(node_directory / "data");
+  fs::create_directories(directory.get_path() / "outer/disk-0");
+  fs::rename(backup_directory, directory.get_path() / "outer/disk-0/footage");
+  for (const char* name : {"outer/node-01", "outer/disk-0/footage/node-01"})
+    write_text_file(directory.get_path() / name, "");
+  EXPECT_THAT(run_restore(config_path, directory.get_path() / "outer"),
+              testing::ContainsRegex("success: restored [1-9]"));
 }
 
 }  // namespace
