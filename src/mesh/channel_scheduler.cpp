@@ -1,6 +1,7 @@
 #include "mesh/channel_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace ridgeline {
@@ -10,9 +11,11 @@ namespace {
 // therefore only as long as it takes to amortize the channel access.
 constexpr std::size_t kMaxAggregateFrameCount = 32;
 constexpr Duration kMinAggregateAirtime = 1500us;
-constexpr int kAggregateAccessRatio = 20;
+constexpr int kAggregateAccessRatio = 30;
 // Slower frames leave singly, except for a pair this often, which measures the link.
 constexpr Duration kPairInterval = 150ms;
+// A longer wait suggests that the rate has fallen, so every aggregate measures it.
+constexpr Duration kSignificantWait = 5ms;
 // A link that has not been measured for this long may have become far slower, and gets a short aggregate.
 constexpr Duration kMaxMeasurementAge = 2s;
 constexpr std::size_t kUnmeasuredFrameCount = 4;
@@ -20,7 +23,7 @@ constexpr std::size_t kUnmeasuredFrameCount = 4;
 constexpr Duration kMaxFrameAirtime = 100ms;
 
 // Channel access for a node's own frames takes at most the inverse of this share of its radio's idle time.
-constexpr double kInverseAccessShare = 5;
+constexpr double kInverseAccessShare = 2.5;
 constexpr double kMinIdleShare = 0.2;
 // A shorter interval would cost a wake-up, and a longer one adds more delay than the airtime that it saves removes.
 constexpr Duration kMinBatchInterval = 500us;
@@ -40,12 +43,13 @@ constexpr int kMinWindowFrameCount = 4;
 // Below this reception rate, fades explain missing acks, and only frames that are sent blindly use the gaps between
 // them. Frames then load the window less.
 constexpr double kTypicalReceptionRate = 0.8;
+constexpr int kWindowLoadExponent = 4;
 // Each frame loads the window by at least this, since a link can seem far faster than it is.
 constexpr Duration kMinFrameLoad = 50us;
 // A full window gives no sample of the ambient delay, so it drains after the longer of these, if frames wait this long.
 constexpr Duration kDrainInterval = 500ms;
 constexpr int kDrainRoundTripCount = 6;
-constexpr Duration kSignificantWait = 5ms;
+constexpr Duration kMinDrainWait = 40ms;
 constexpr Duration kMaxStallDuration = 1s;
 
 // After an overflow, the radio holds as little as possible for this long.
@@ -97,7 +101,7 @@ bool ChannelScheduler::has_room(MonotonicTime now, bool is_link_silent) const {
 
 MonotonicTime ChannelScheduler::defer_packets(MonotonicTime now) {
   if (is_window_full()) {
-    is_draining_ = now > drain_time_ && meter_.get_wait() > kSignificantWait;
+    is_draining_ = now > drain_time_ && meter_.get_wait() > kMinDrainWait;
     if (overdue_time_ > now) return std::max(overdue_time_, batch_time_);
     if (begin_time_ == now) return kNever;
   }
@@ -143,8 +147,9 @@ ChannelScheduler::Reservation ChannelScheduler::reserve_airtime(MonotonicTime no
   if (!unconfirmed_receiver_) unconfirmed_receiver_ = aggregate.receiver;
   if (stall_time_ == kNever && unconfirmed_receiver_ != aggregate.receiver) stall_time_ = overdue_time_;
   const double share = std::min(1.0, aggregate.reception_rate / kTypicalReceptionRate);
-  total_airtime_ += std::chrono::ceil<Airtime>(std::max<Airtime>(airtime, kMinFrameLoad) *
-                                               std::max(share * share, meter_.get_retry_weight()));
+  total_airtime_ +=
+      std::chrono::ceil<Airtime>(std::max<Airtime>(airtime, kMinFrameLoad) *
+                                 std::max(std::pow(share, kWindowLoadExponent), meter_.get_retry_weight()));
   batch_budget_ -= airtime;
   return {prediction, total_airtime_, is_unloaded_};
 }
@@ -163,8 +168,9 @@ void ChannelScheduler::add_delay_sample(const Reservation& reservation, const De
   meter_.add_delay_sample(prediction, frame_airtime_ > min_frame_airtime_ ? error : wait, sample.lost_airtime);
   ambient_delay_.add_sample(wait, reservation.is_unloaded);
   round_trip_ = sample.round_trip;
-  const Duration excess =
-      std::max(kWindowExcess, std::chrono::ceil<Duration>(kWindowExcessFrameCount * frame_airtime_));
+  // A radio that retries stalls in every fade, and sending less would not shorten that.
+  const Duration excess = std::max(std::chrono::ceil<Duration>((1 + meter_.get_retry_weight()) * kWindowExcess),
+                                   std::chrono::ceil<Duration>(kWindowExcessFrameCount * frame_airtime_));
   const Duration window =
       (has_short_queue() ? 2 * kShortQueueBacklog : excess) + sample.round_trip - sample.excess_delay - 2 * wait;
   base_window_ += (std::max(window, -kMaxStallDuration / 2) - base_window_) / kWindowSampleCount;

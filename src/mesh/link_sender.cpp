@@ -12,6 +12,7 @@ constexpr int kUrgentTimeoutCount = 1;
 constexpr int kRelaxedTimeoutCount = 2;
 constexpr int kCongestedTimeoutCount = 3;
 constexpr int kMaxTimeoutCount = 12;
+constexpr double kMinReceptionRate = 0.5;
 // The counts fall with a packet's slack: what is left of the wait that it may accumulate on its route, before its block
 // risks being overtaken. One loss may use only a part of that.
 constexpr Duration kMaxRouteWait = 250ms;
@@ -244,7 +245,11 @@ bool LinkSender::should_resend(MonotonicTime now, const SentFrame& frame, Durati
   const auto timeout_count = static_cast<int>(
       std::min<std::int64_t>((now - frame.get_departure_time()) / timeout, loss_detector_.get_probe_count() + 1));
   if (timeout_count == 0) return false;
-  int required_count = kCongestedTimeoutCount;
+  // The lossier the link, the less an unanswered probe shows. Where frames are expensive, timeouts are too long for
+  // more.
+  const double reception_rate =
+      are_frames_cheap() ? std::max(model_.get_estimate(now).reception_rate, kMinReceptionRate) : 1;
+  auto required_count = static_cast<int>(kCongestedTimeoutCount / reception_rate);
   if (has_spare_capacity()) {
     const bool keeps_failing = packet.is_essential() && packet.transmission_count > kMaxProbedTransmissions;
     const Duration slack = keeps_failing ? 0us : kMaxRouteWait - (now - packet.origin_time);

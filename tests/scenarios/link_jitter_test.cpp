@@ -23,18 +23,25 @@ TEST(LinkJitter, DoesNotThrottleAnIdleRoute) {
 }
 
 // The route's delays add up to at most 960 ms, under half of the live deadline.
-TEST(LinkJitter, DelaysVideoWithOver100MillisecondsOnEachOfEightHops) {
+double measure_on_time_ratio_in_heavy_jitter(const char* rate) {
   constexpr int kSeedCount = 8;
   double mean_ratio = 0;
-  double min_ratio = 1;
   for (int seed = 1; seed <= kSeedCount; ++seed) {
-    const ScenarioRun run(kNightChain, {fmt::format("seed={}", seed), "radio.hop_delay_ms=[5, 120]"});
-    ASSERT_EQ(run.get_figure("/saved_ratio"), 1);
+    const ScenarioRun run(kNightChain, {fmt::format("seed={}", seed), "radio.hop_delay_ms=[5, 120]", rate});
+    EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
     mean_ratio += run.get_figure("/on_time_ratio") / kSeedCount;
-    min_ratio = std::min(min_ratio, run.get_figure("/on_time_ratio"));
   }
-  ASSERT_GE(mean_ratio, 0.85);
-  EXPECT_KNOWN_BUG(29, min_ratio >= 0.95);
+  return mean_ratio;
+}
+
+TEST(LinkJitter, DelaysLittleVideoWithOver100MillisecondsOnEachOfEightHops) {
+  EXPECT_GE(measure_on_time_ratio_in_heavy_jitter("radio.rate_mbit_s=60"), 0.94);
+}
+
+TEST(LinkJitter, DelaysVideoWithOver100MillisecondsOnEachOfEightSlowHops) {
+  const double on_time_ratio = measure_on_time_ratio_in_heavy_jitter("radio.rate_mbit_s=2");
+  ASSERT_GE(on_time_ratio, 0.6);
+  EXPECT_KNOWN_BUG(29, on_time_ratio >= 0.95);
 }
 
 // 12 Mbit/s on radios of 60 Mbit/s.
