@@ -561,6 +561,45 @@ paths:
                   relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/nodes/{id}/log:
+    parameters: [{name: id, in: path, required: true, description: "A site id, or a name such as relay:7", schema: {type: string}}]
+    get:
+      operationId: readNodeLog
+      summary: Read the recent log of a relay or camera node, within 40 s (operator role)
+      responses:
+        "200":
+          description: The lines since the node's start, oldest first. source_error is the video source's last message.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  node: {$ref: "#/components/schemas/Node"}
+                  uptime_s: {type: number}
+                  source_error:
+                    type: object
+                    nullable: true
+                    properties: {time: {$ref: "#/components/schemas/Time"}, text: {type: string}}
+                  lines:
+                    type: array
+                    items:
+                      type: object
+                      properties: {time: {$ref: "#/components/schemas/Time"}, text: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/nodes/{id}/restart:
+    parameters: [{name: id, in: path, required: true, description: "A site id, or a name such as relay:7", schema: {type: string}}]
+    post:
+      operationId: restartNode
+      summary: Restart the program of a relay or camera node, within 40 s (operator role)
+      responses:
+        "200":
+          description: The node has accepted. It refuses with operation_failed if its files would not let it start.
+          content:
+            application/json:
+              schema: {type: object, properties: {node: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/nodes:
     get:
       operationId: listNodes
@@ -665,9 +704,10 @@ components:
                   - 400: bad_request
                   - 401: unauthorized
                   - 403: forbidden, forbidden_origin
-                  - 404: not_found, unknown_camera, unknown_hold, no_footage, no_substream, no_terrain
+                  - 404: not_found, unknown_camera, unknown_hold, unknown_node, no_footage, no_substream, no_terrain
                   - 405: method_not_allowed
-                  - 409: conflict, camera_held, superseded, not_steerable, steering_failed
+                  - 409: conflict, camera_held, superseded, not_steerable, steering_failed, management_disabled,
+                    node_unreachable, operation_unconfirmed, operation_failed
                   - 413 for a body, 431 for a header: too_large
                   - 422: unsupported_video, no_position
                   - 426: upgrade_required
@@ -678,6 +718,7 @@ components:
                 enum: [bad_request, too_large, unauthorized, forbidden, forbidden_origin, unknown_camera, not_found,
                        no_footage, method_not_allowed, conflict, upgrade_required, unsupported_video, too_many_logins,
                        too_many_connections, unknown_hold, unavailable, no_picture, no_substream, busy, not_ready, internal_error,
+                       unknown_node, management_disabled, node_unreachable, operation_unconfirmed, operation_failed,
                        not_steerable, camera_held, superseded, steering_failed, command_expired, command_unconfirmed,
                        session_unverified, no_terrain, no_position]
               message: {type: string}

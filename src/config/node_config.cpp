@@ -212,6 +212,7 @@ void read_gateway(const TomlTable& root, const TomlTable& keys, NodeConfig& conf
   http.session_key = config.wired.key;
   http.directory = read_http_directory(root, keys);
 
+  if (keys.has_key("management_secret")) config.management_secret = read_key(keys, "management_secret");
   const TomlTable camera_keys = keys.get_table("camera_keys");
   for (const std::string& key : camera_keys.list_keys()) {
     const NodeId id = convert_node_id(camera_keys, key, key);
@@ -355,6 +356,7 @@ NodeConfig load_node_config(const fs::path& path) {
     config.mesh.position = read_position(root.get_table("viewer_gateway"));
   }
   if (config.has_radio()) read_radio(root, keys, config);
+  if (!is_wired(role) && keys.has_key("management_key")) config.management_key = read_key(keys, "management_key");
   if (is_wired(role)) read_wired(root, keys, config);
   if (role == Role::kCamera) read_camera(root, keys, config);
   if (role == Role::kGateway) read_gateway(root, keys, config);

@@ -55,6 +55,8 @@ struct NodeConfig {
   RadioConfig radio;
   // A gateway without a radio. Of the two fields above, it has only mesh.position.
   bool is_viewer_gateway = false;
+  // Relays and cameras. Empty for an unmanaged node.
+  std::optional<Key> management_key;
   // Cameras and archive nodes.
   std::filesystem::path data_directory;
   // Gateways and archive nodes.
@@ -67,6 +69,8 @@ struct NodeConfig {
   std::uint64_t spool_quota_bytes = CameraConfig{}.spool_quota_bytes;
   // Gateways. The loader derives http.session_key.
   std::map<CameraId, Key> camera_keys;
+  // Every management_key is derived from it.
+  std::optional<Key> management_secret;
   HttpConfig http;
   // Archive nodes. The loader derives archive_count, index_path and placement.
   ArchiveConfig archive;

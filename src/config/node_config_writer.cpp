@@ -220,6 +220,8 @@ NodeConfigText format_node_config(const NodeConfig& config) {
     files.root.insert("data_directory", config.data_directory.string());
   }
   if (config.has_radio()) add_radio(config, files);
+  if (config.management_key) files.keys.insert("management_key", format_key(*config.management_key));
+  if (config.management_secret) files.keys.insert("management_secret", format_key(*config.management_secret));
   if (const Position position = config.mesh.position; config.is_viewer_gateway)
     files.root.insert("viewer_gateway", toml::table{{"position_m", toml::array{position.x_m, position.y_m}}});
   if (is_wired(role)) add_wired(config.wired, files);

@@ -1,2 +1,2 @@
-ridgeline_add_library(gateway ridgeline_archive ridgeline_wire ridgeline_steering ridgeline_gateway_radio)
+ridgeline_add_library(gateway ridgeline_archive ridgeline_wire ridgeline_management ridgeline_steering ridgeline_gateway_radio)
 ridgeline_add_subdirectories(.)

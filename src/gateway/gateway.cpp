@@ -7,6 +7,7 @@
 #include "gateway/null_receiver.h"
 #include "gateway/peer_router.h"
 #include "gateway/radio/camera_session.h"
+#include "management/channel_client.h"
 
 namespace ridgeline {
 namespace {
@@ -54,6 +55,11 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                   [this](GatewayId peer, Message message) {
                     router.send({Role::kGateway, peer}, std::move(message));
                   }}),
+        control_channel(context.id.index, context.boot_id, config.gateway_count, config.management_secret,
+                        {std::bind_front(&CameraReceiver::send_management_request, receiver.get()),
+                         [this](GatewayId peer, Message message) {
+                           router.send({Role::kGateway, peer}, std::move(message));
+                         }}),
         context_(context),
         placement_(config.archive_count, config.placement),
         gateway_count_(config.gateway_count) {}
@@ -82,11 +88,11 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     budget.refill_tokens(now);
     if (budget.is_limiting()) connections.flush_queues(now);
     connections.send_acks(now);
-    const MonotonicTime steering_deadline = steering.poll(now);
+    const MonotonicTime command_deadline = std::min(steering.poll(now), control_channel.poll(now));
     const MonotonicTime receiver_deadline = receiver->poll(now);
     if (directory.has_new_camera()) connections.send_peer_heartbeats(now, /*is_urgent=*/true);
     // The receiver may store blocks, so the archive client comes after it.
-    return std::min({steering_deadline, receiver_deadline, archive->poll(now), next_peer_tick_time_,
+    return std::min({command_deadline, receiver_deadline, archive->poll(now), next_peer_tick_time_,
                      next_viewer_tick_time_, budget.is_limiting() ? now + kBudgetFlushInterval : kNever});
   }
 
@@ -120,6 +126,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   StreamHub hub;
   ConnectionTable connections;
   SteeringRouter steering;
+  ChannelClient control_channel;
   std::set<CameraId> cameras;
   // As the receiver was last told. Empty if it must be told again.
   std::optional<std::set<archive::ArchiveId>> writable_archives;
@@ -148,6 +155,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     if (peer_extension != nullptr && monitor.is_peer(node) && peer_extension->handle_peer_message(node, message))
       return;
     if (monitor.is_peer(node) && steering.handle_peer_message(now, node.index, message)) return;
+    if (monitor.is_peer(node) && control_channel.handle_peer_message(now, node.index, message)) return;
     if (monitor.is_peer(node) && archive->handle_forwarding_message(now, message)) return;
     if (node.role != Role::kArchive) return connections.handle_message(now, node, message);
     monitor.record_input(now, node);
@@ -220,6 +228,10 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   void handle_steering_report(MonotonicTime now, CameraId camera, ByteView payload) override {
     steering.handle_camera_packet(now, camera, payload);
+  }
+
+  void handle_management_reply(MonotonicTime now, NodeId node, ByteView payload) override {
+    control_channel.handle_node_packet(now, node, payload);
   }
 
   void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) override {
@@ -395,6 +407,8 @@ void Gateway::send_to_peer(NodeId peer, Message message) { implementation_->rout
 ArchiveClient& Gateway::get_archive() { return *implementation_->archive; }
 
 SteeringRouter& Gateway::get_steering() { return implementation_->steering; }
+
+ChannelClient& Gateway::get_control_channel() { return implementation_->control_channel; }
 
 std::vector<CameraSnapshot> Gateway::get_cameras(MonotonicTime now) const {
   std::vector<CameraSnapshot> snapshots;

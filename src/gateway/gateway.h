@@ -12,6 +12,8 @@
 
 namespace ridgeline {
 
+class ChannelClient;
+
 struct GatewayConfig {
   MeshConfig mesh;
   // Every camera of the installation.
@@ -24,6 +26,8 @@ struct GatewayConfig {
   archive::PlacementConfig placement;
   // False for a viewer gateway, which serves the video that others decode. Of `mesh`, it uses only the position.
   bool has_radio = true;
+  // Without it, the gateway calls no node, but still carries the calls of its peers.
+  std::optional<Key> management_secret;
 };
 
 // Lets another layer exchange its own messages with the peer gateways and the archive nodes. They have no body.
@@ -76,6 +80,7 @@ class Gateway final : public Node {
   // For incident holds. Call poll() after any request.
   ArchiveClient& get_archive();
   SteeringRouter& get_steering();
+  ChannelClient& get_control_channel();
 
   // Sorted by camera.
   [[nodiscard]] std::vector<CameraSnapshot> get_cameras(MonotonicTime now) const;

@@ -28,7 +28,7 @@ Forwarder::Forwarder(NodeId self, const ProtocolOptions& options, LinkLayer& lin
       load_(load) {}
 
 void Forwarder::enqueue(MonotonicTime now, PacketPointer packet) {
-  if (packet->header.kind != PacketKind::kFeedback) {
+  if (!is_outbound(packet->header.kind)) {
     is_ready_ |= packet->previous_hop == self_ || packet->transmission_count > 0;
     scheduler_.push(now, std::move(packet));
   } else if (feedback_packets_.size() < kMaxFeedbackPackets) {
@@ -97,6 +97,10 @@ void Forwarder::send_feedback_packets(MonotonicTime now) {
     if (packet->is_expired(now)) {
       ++counters_.dropped_no_route;
       return true;
+    }
+    if (packet->header.kind == PacketKind::kManagementRequest && scheduler_.get_delay() > 0us &&
+        now - packet->origin_time < kManagementYieldTime) {
+      return false;
     }
     Neighbor* const neighbor = find_feedback_hop(*packet);
     if (neighbor) links_.send_packet(now, *neighbor, std::move(packet), /*is_sole_link=*/false);

@@ -330,7 +330,7 @@ Neighbor* LinkLayer::draw_common_neighbor(const Neighbor& target, std::optional<
 
 void LinkLayer::send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<PacketPointer> packets,
                                bool is_sole_link) {
-  if (packets.front()->header.kind != PacketKind::kFeedback && std::exchange(is_grouping_, false))
+  if (!is_outbound(packets.front()->header.kind) && std::exchange(is_grouping_, false))
     frame_grouper_.flush_frames(now, radio_, neighbor.id);
   LinkSender& sender = neighbor.sender;
   const bool needs_ack_copy = neighbor.last_probe_via && sender.needs_ack_copy(now, packets);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
 
+#include "core/bytes.h"
 #include "core/key.h"
 #include "core/units.h"
 
@@ -32,6 +34,8 @@ struct MeshConfig {
   // An upper limit on what the node sends. The mesh measures the real capacity.
   std::optional<DataRate> max_rate;
   std::optional<Key> accepted_mesh_key;
+  // Returns the reply, if any, to a management request for this relay or camera. Null for an unmanaged node.
+  std::function<std::optional<Bytes>(MonotonicTime now, ByteView request)> answer_management_request;
 
   [[nodiscard]] MeshKeys get_keys() const { return {mesh_key, accepted_mesh_key}; }
 };

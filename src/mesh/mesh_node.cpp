@@ -22,6 +22,7 @@ constexpr Duration kMaxSequenceRequestInterval = 200ms;
 MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketHandler packet_handler)
     : self_(context.id),
       packet_handler_(std::move(packet_handler)),
+      management_handler_(config.answer_management_request),
       random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 7)),
       links_(context, config, *this),
       routing_table_(context.id),
@@ -46,6 +47,15 @@ void MeshNode::handle_data(MonotonicTime now, MonotonicTime arrival_time, const 
   }
   ++header.hop_count;
 
+  if (header.kind == PacketKind::kManagementRequest) {
+    if (header.endpoint == self_) return answer_management_request(now, frame);
+    // After a detour, the route already names the next hop.
+    if (std::ranges::count(header.route, self_) > 0 && !reverse_paths_.set_next_hop(header)) return;
+  } else if (header.kind == PacketKind::kStatus || header.kind == PacketKind::kTelemetry ||
+             header.kind == PacketKind::kManagementReply) {
+    reverse_paths_.record_packet(now, frame, sender.id);
+  }
+
   if (self_.role == Role::kRelay) {
     if (header.kind == PacketKind::kStatus) header.route.push_back(self_);
     if (header.kind == PacketKind::kSequenceRequest) {
@@ -65,6 +75,14 @@ void MeshNode::handle_data(MonotonicTime now, MonotonicTime arrival_time, const 
   }
 }
 
+void MeshNode::answer_management_request(MonotonicTime now, const DataFrame& frame) {
+  const Route* route = routing_table_.find_route(frame.header.gateway);
+  if (!route || !route->is_reachable()) route = routing_table_.find_nearest_route();
+  if (!route || !management_handler_) return;
+  if (const std::optional<Bytes> reply = management_handler_(now, frame.payload))
+    send_packet(now, {.kind = PacketKind::kManagementReply, .gateway = route->gateway, .endpoint = self_}, *reply);
+}
+
 void MeshNode::handle_solicitation(MonotonicTime now, NodeId sender) {
   // A camera offers no route, but a gateway solicits to find out whether its radio works.
   if (self_.role == Role::kCamera && sender.role != Role::kGateway) return;
@@ -72,6 +90,7 @@ void MeshNode::handle_solicitation(MonotonicTime now, NodeId sender) {
 }
 
 void MeshNode::send_packet(MonotonicTime now, PacketHeader header, ByteView payload) {
+  if (header.kind == PacketKind::kManagementRequest && !reverse_paths_.set_next_hop(header)) return;
   forwarder_.enqueue(now, make_packet(std::move(header), payload, now, links_.compute_digest(payload), self_));
 }
 

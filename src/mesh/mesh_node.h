@@ -6,6 +6,7 @@
 #include "mesh/link_layer.h"
 #include "mesh/load_meter.h"
 #include "mesh/radio_price.h"
+#include "mesh/reverse_paths.h"
 #include "mesh/router.h"
 
 namespace ridgeline {
@@ -55,12 +56,14 @@ class MeshNode : public Node, private LinkLayer::Listener {
   void handle_topology_change() override { is_routing_stale_ = true; }
   [[nodiscard]] Advertisement make_advertisement(MonotonicTime now, const Neighbor* receiver) const override;
 
+  void answer_management_request(MonotonicTime now, const DataFrame& frame);
   MonotonicTime update_routes(MonotonicTime now);
   MonotonicTime request_sequences(MonotonicTime now);
   MonotonicTime send_batch(MonotonicTime now);
 
   NodeId self_;
   PacketHandler packet_handler_;
+  decltype(MeshConfig::answer_management_request) management_handler_;
   Random random_;
   LinkLayer links_;
   RoutingTable routing_table_;
@@ -78,6 +81,7 @@ class MeshNode : public Node, private LinkLayer::Listener {
   MonotonicTime rescore_time_ = kDistantPast;
   MonotonicTime reprice_time_ = kDistantPast;
   Counters counters_;
+  ReversePaths reverse_paths_;
   DuplicateFilter duplicate_filter_;
 };
 

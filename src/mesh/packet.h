@@ -12,6 +12,10 @@ namespace ridgeline {
 // In the order of service, except that only their bids order kWatched and kLive; see Scheduler.
 enum class TrafficClass : std::uint8_t { kControl, kEssential, kWatched, kLive, kBackfill };
 
+// A management packet lets video pass until it has waited this much longer. With a strictly lower priority, no node
+// could be reached in an overload.
+inline constexpr Duration kManagementYieldTime = 400ms;
+
 constexpr TrafficClass classify_packet(const PacketHeader& header) {
   if (header.kind == PacketKind::kBackfill) return TrafficClass::kBackfill;
   if (header.kind >= PacketKind::kStatus && header.kind <= PacketKind::kSteeringReport) return TrafficClass::kControl;

@@ -29,6 +29,7 @@ std::size_t count_delaying_bytes(const Packet& packet) { return is_backfill(pack
 
 // Watched video differs from the rest only by its bids. The other classes are further apart than any packet's age.
 MonotonicTime compute_rank(const Packet& packet) {
+  if (packet.header.kind == PacketKind::kManagementReply) return packet.origin_time + kManagementYieldTime;
   TrafficClass traffic_class = classify_packet(packet.header);
   if (traffic_class == TrafficClass::kWatched) traffic_class = TrafficClass::kLive;
   return packet.origin_time - packet.header.bid +

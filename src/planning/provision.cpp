@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/config_fields.h"
+#include "management/channel_packets.h"
 #include "planning/archive_placement.h"
 #include "planning/client_files.h"
 #include "planning/gateway_certificates.h"
@@ -79,6 +80,7 @@ class NodeWriter {
     NodeConfig config{.id = site.id, .data_directory = settings.data_directory / make_directory_name(site.id)};
     config.is_viewer_gateway = site.is_viewer_gateway;
     if (site.has_radio()) add_radio(site, config);
+    if (!is_wired(site.id.role)) config.management_key = derive_management_key(*registry_.management_secret, site.id);
     if (site.is_viewer_gateway) config.mesh.position = compute_position(site);
     if (network_.wired.contains(site.id)) {
       config.wired = {network_.wired.at(site.id), network_.wired, registry_.wired_key};
@@ -132,6 +134,7 @@ class NodeWriter {
     }
     http.directory = http_directory_;
     config.camera_keys = camera_keys_;
+    config.management_secret = registry_.management_secret;
   }
 
   const Plan& plan_;

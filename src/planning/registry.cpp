@@ -14,7 +14,7 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::int64_t kFormatVersion = 2;
+constexpr std::int64_t kFormatVersion = 3;
 
 Key generate_key() {
   RIDGELINE_CHECK(sodium_init() >= 0);
@@ -148,6 +148,7 @@ void replace_keys(Registry& registry, const RegistryChanges& changes) {
     rotate_mesh_key(registry);
   }
   if (changes.replaces_wired_key || changes.replaces_all_keys) registry.wired_key = generate_key();
+  if (!registry.management_secret || changes.replaces_all_keys) registry.management_secret = generate_key();
   std::set<std::string> labels(changes.rekeyed_camera_labels.begin(), changes.rekeyed_camera_labels.end());
   for (auto& [id, entry] : registry.entries) {
     if (!entry.camera_key) continue;
@@ -169,6 +170,7 @@ Registry load_registry(const std::filesystem::path& path) {
       {latitude, longitude}, read_key(root, "mesh_key"), read_key(root, "wired_key"), {}, read_placement(root)};
   if (root.has_key("next_mesh_key")) registry.next_mesh_key = read_key(root, "next_mesh_key");
   if (root.has_key("previous_mesh_key")) registry.previous_mesh_key = read_key(root, "previous_mesh_key");
+  if (root.has_key("management_secret")) registry.management_secret = read_key(root, "management_secret");
   for (const TomlTable& table : root.get_tables("site")) {
     RegistryEntry entry{.label = table.require("id", table.find_string("id")),
                         .is_removed = table.find_bool("removed").value_or(false),
@@ -203,6 +205,7 @@ std::string format_registry(const Registry& registry) {
                    {"site", std::move(sites)}};
   add_placement(registry.placement, root);
   if (!registry.file_hashes.empty()) root.insert("file_hashes", make_files_table(registry.file_hashes));
+  if (registry.management_secret) root.insert("management_secret", format_key(*registry.management_secret));
   if (registry.next_mesh_key) root.insert("next_mesh_key", format_key(*registry.next_mesh_key));
   if (registry.previous_mesh_key) root.insert("previous_mesh_key", format_key(*registry.previous_mesh_key));
   return "# Every node's identity and keys, and the accounts. Keep it secret, and back it up.\n" + format_table(root);

@@ -33,6 +33,8 @@ struct Registry {
   std::map<std::string, std::string> file_hashes;
   // Rises with every change, so that it orders a backup and a gateway's copy.
   std::int64_t serial = 0;
+  // Empty in a registry before version 3, until update_registry().
+  std::optional<Key> management_secret;
 
   [[nodiscard]] std::optional<Key> find_accepted_mesh_key() const {
     return next_mesh_key ? next_mesh_key : previous_mesh_key;
@@ -45,7 +47,7 @@ struct RegistryChanges {
   std::vector<std::string> rekeyed_camera_labels;
   bool replaces_mesh_key = false;
   bool replaces_wired_key = false;
-  // The mesh key, the wired key, every camera's key and every self-signed certificate.
+  // The mesh key, the wired key, the management secret, every camera's key and every self-signed certificate.
   bool replaces_all_keys = false;
   // The archive nodes whose footage is to move to the others.
   std::vector<std::string> retiring_labels;

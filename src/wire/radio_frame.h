@@ -49,7 +49,7 @@ constexpr LinkTicks subtract_link_times(LinkTime later, LinkTime earlier) {
   return LinkTicks{static_cast<std::int64_t>(later - earlier)};
 }
 
-// Relays forward the 9 unassigned values toward the gateway like video, so a later release can add kinds.
+// Relays forward the 7 unassigned values toward the gateway like video, so a later release can add kinds.
 enum class PacketKind : std::uint8_t {
   kVideo,
   kBackfill,
@@ -57,11 +57,19 @@ enum class PacketKind : std::uint8_t {
   kFeedback,
   kTelemetry,
   kSequenceRequest,
-  kSteeringReport
+  kSteeringReport,
+  kManagementRequest,
+  kManagementReply
 };
 
-// A status records the relays that it crosses, and feedback follows that record in reverse.
-constexpr bool carries_route(PacketKind kind) { return kind == PacketKind::kStatus || kind == PacketKind::kFeedback; }
+// Whether it travels from a gateway to its endpoint.
+constexpr bool is_outbound(PacketKind kind) {
+  return kind == PacketKind::kFeedback || kind == PacketKind::kManagementRequest;
+}
+
+// A status records the relays that it crosses, and feedback follows that record in reverse. The route of a management
+// request is only its next hop.
+constexpr bool carries_route(PacketKind kind) { return kind == PacketKind::kStatus || is_outbound(kind); }
 
 // Decides which video a relay sends first. kEssential is what keeps a camera's picture moving in overload.
 enum class Priority : std::uint8_t { kNormal, kWatched, kEssential };

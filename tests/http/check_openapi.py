@@ -23,7 +23,7 @@ ARGUMENTS = {
     "elevation_deg": -5,
 }
 # By the path of the collection.
-CREATED_IDS = {}
+RESOURCE_IDS = {"/api/v1/nodes": "relay:7"}
 WEBSOCKET_HEADERS = {
     "Connection": "Upgrade",
     "Upgrade": "websocket",
@@ -69,7 +69,7 @@ def check_response(method, target, headers, body, expected_status, expected_resp
             reply = json.load(response)
             jsonschema.Draft4Validator(make_strict_schema(content["schema"])).validate(reply)
             if method == "POST" and "id" in reply:
-                CREATED_IDS[urllib.parse.urlsplit(target).path] = reply["id"]
+                RESOURCE_IDS[urllib.parse.urlsplit(target).path] = reply["id"]
     connection.close()
 
 
@@ -83,7 +83,7 @@ def check_operation(method, path, operation, path_parameters):
     body = json.dumps(request_body["content"]["application/json"]["example"]) if request_body else None
 
     def make_target(query):
-        resource_id = CREATED_IDS.get(path.partition("/{id}")[0], 3)
+        resource_id = RESOURCE_IDS.get(path.partition("/{id}")[0], 3)
         return f"{path.format(id=resource_id)}?{urllib.parse.urlencode(query)}"
 
     check_response(method, make_target(arguments), headers, body, status, responses[str(status)])

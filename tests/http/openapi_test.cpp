@@ -5,6 +5,7 @@
 #include "gateway/http/credentials.h"
 #include "gateway/http/handlers.h"
 #include "http/server_fixture.h"
+#include "management/operations.h"
 
 namespace ridgeline {
 namespace {
@@ -13,7 +14,16 @@ using OpenApiTest = ServerFixture;
 
 TEST_F(OpenApiTest, DescriptionIsValidAndMatchesEveryRouteAndResponse) {
   config.directory.users = {{"dispatcher", AccessRole::kViewer, hash_password("password")}};
+  management_secret = Key{9};
   start_cluster(2, 3);
+  // Only a peer of the called gateway reaches the relay.
+  gateways[1]->add_managed_node(
+      derive_management_key(*management_secret, {Role::kRelay, 7}), [](MonotonicTime /*now*/, ByteView request) {
+        const LogLine line{1s, "text that is not UTF-8: \xff"};
+        return std::holds_alternative<RestartRequest>(parse_operation_request(request).value())
+                   ? encode_operation_response(RestartResponse{})
+                   : encode_operation_response(LogResponse{2s, {line}, line});
+      });
   write_plain(100);
   gateways[0]->add_steerable_camera({.camera = kCamera});
   std::vector<Block> blocks = make_blocks(20);

@@ -90,7 +90,8 @@ void ServerFixture::start_cluster(std::uint32_t gateway_count, std::uint32_t arc
   }
   gateway_config_ = {.camera_keys = {{kCamera, {}}, {kDarkCamera, {}}},
                      .gateway_count = gateway_count,
-                     .archive_count = archive_count};
+                     .archive_count = archive_count,
+                     .management_secret = management_secret};
   for (GatewayId index = gateway_count; index-- > 0;) {
     gateways.push_front(make_gateway(index));
   }

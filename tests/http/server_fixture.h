@@ -75,6 +75,7 @@ class ServerFixture : public VideoFixture {
   std::vector<Json> read_audit_log();
 
   HttpConfig config;
+  std::optional<Key> management_secret;
   std::vector<std::unique_ptr<TestArchive>> archives;
   std::deque<std::unique_ptr<TestGateway>> gateways;
 

@@ -9,6 +9,7 @@
 #include "archive/archive_node.h"
 #include "gateway/gateway.h"
 #include "gateway/http/http_server.h"
+#include "management/channel_server.h"
 #include "media/synthetic_source.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/tcp/tcp_network.h"
@@ -104,7 +105,7 @@ class TestGateway final : public NodeThread, private Observer {
         gateway(make_context({Role::kGateway, index}, *server, *this), config,
                 [this](const NodeContext&, const MeshConfig&, CameraReceiver::Listener& listener) {
                   radio_listener = &listener;
-                  return std::make_unique<IdleReceiver>(steering_, epoch_floor, substream_request_count);
+                  return std::make_unique<IdleReceiver>(*this, steering_, epoch_floor, substream_request_count);
                 }) {
     addresses[{Role::kGateway, index}] = network_.get_listen_address();
     loop.start(gateway);
@@ -141,20 +142,32 @@ class TestGateway final : public NodeThread, private Observer {
       steering_->poll(now, kSteeringConditions);
     });
   }
+  // Attaches one managed node in the same way.
+  void add_managed_node(const Key& management_key, const ChannelServer::RequestHandler& request_handler) {
+    call([&](MonotonicTime /*now*/) { channel_server_.emplace(management_key, BootId{1}, request_handler); });
+  }
   [[nodiscard]] std::size_t get_saved_count() const { return saved_count_; }
 
  private:
   static constexpr SteeringController::Conditions kSteeringConditions{.primary = 0, .epoch = 1};
 
   struct IdleReceiver final : CameraReceiver {
-    IdleReceiver(std::optional<SteeringController>& controller, std::uint32_t& floor, std::atomic<int>& request_count)
-        : steering(controller), epoch_floor(floor), substream_request_count(request_count) {}
+    IdleReceiver(TestGateway& test_gateway, std::optional<SteeringController>& controller, std::uint32_t& floor,
+                 std::atomic<int>& request_count)
+        : owner(test_gateway), steering(controller), epoch_floor(floor), substream_request_count(request_count) {}
 
     MonotonicTime poll(MonotonicTime now) override {
       return steering ? steering->poll(now, kSteeringConditions) : kNever;
     }
     void send_steering_command(MonotonicTime now, CameraId /*camera*/, ByteView payload) override {
       steering.value().handle_packet(now, 0, payload);
+    }
+    void send_management_request(MonotonicTime now, NodeId node, ByteView payload) override {
+      if (!owner.channel_server_) return;
+      boost::asio::post(owner.io_context,
+                        [this, now, node, reply = owner.channel_server_->answer_packet(now, payload)] {
+                          if (reply) owner.radio_listener->handle_management_reply(now, node, *reply);
+                        });
     }
     void set_camera_keys(const std::map<CameraId, Key>& /*camera_keys*/) override {}
     void set_watcher_count(MonotonicTime /*now*/, CameraId /*camera*/, int /*watcher_count*/) override {}
@@ -170,6 +183,7 @@ class TestGateway final : public NodeThread, private Observer {
     void set_isolation(MonotonicTime /*now*/, Isolation /*isolation*/) override {}
     [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return true; }
 
+    TestGateway& owner;
     std::optional<SteeringController>& steering;
     std::uint32_t& epoch_floor;
     std::atomic<int>& substream_request_count;
@@ -179,6 +193,7 @@ class TestGateway final : public NodeThread, private Observer {
 
   std::atomic<std::size_t> saved_count_ = 0;
   std::optional<SteeringController> steering_;
+  std::optional<ChannelServer> channel_server_;
   TcpNetwork network_;
 
  public:

@@ -6,6 +6,7 @@
 
 #include "config/config_fields.h"
 #include "gateway/http/credentials.h"
+#include "management/channel_packets.h"
 #include "planning/certificate.h"
 #include "planning/plan_fixture.h"
 #include "support/known_bug.h"
@@ -691,6 +692,26 @@ TEST_F(ProvisionTest, OpensTheRegistryOfRelease050) {
   for (const Key& key : {gateway.mesh.mesh_key, gateway.mesh.accepted_mesh_key.value(), gateway.wired.key,
                          gateway.camera_keys.at(0), gateway.camera_keys.at(1)})
     EXPECT_THAT(backup, HasSubstr(format_key(key)));
+}
+
+TEST_F(ProvisionTest, OpensTheRegistryOfRelease080AndAddsManagementKeys) {
+  const std::string backup =
+      read_text_file(fs::path(RIDGELINE_SOURCE_DIRECTORY) / "tests/planning/release_0.8.0/registry.toml");
+  fs::create_directories(output_directory);
+  restore_backup(backup);
+  provision_sites(kSites);
+  const NodeConfig gateway = load_node("gateway-0");
+  for (const Key& key : {gateway.mesh.mesh_key, gateway.wired.key, gateway.camera_keys.at(0)})
+    EXPECT_THAT(backup, HasSubstr(format_key(key)));
+  for (const char* name : {"relay-0", "camera-0", "camera-1"}) {
+    const NodeConfig node = load_node(name);
+    EXPECT_EQ(node.management_key, derive_management_key(gateway.management_secret.value(), node.id));
+    EXPECT_THAT(read_file(fmt::format("nodes/{}/keys.toml", name)), testing::Not(HasSubstr("management_secret")));
+  }
+  EXPECT_THAT(read_file("nodes/archive-0/keys.toml"), testing::Not(HasSubstr("management")));
+  EXPECT_THAT(provision_sites(kSites), IsEmpty());
+  provision_sites(kSites, {.replaces_all_keys = true});
+  EXPECT_NE(load_node("gateway-0").management_secret, gateway.management_secret);
 }
 
 TEST_F(ProvisionTest, ARemovalIsPendingUntilItIsConfirmed) {

@@ -60,11 +60,11 @@ void run_camera(NodeProcess& process) {
     substream_source = std::move(camera.substream);
   } else {
     source = open_configured_source(config.video, config.video.source,
-                                    [&process](const std::string& message) { process.log_message(message); });
+                                    [&process](const std::string& message) { process.log_source_error(message); });
     if (!config.video.substream_source.empty()) {
       substream_source = open_configured_source(
           config.video, config.video.substream_source,
-          [&process](const std::string& message) { process.log_message("substream: " + message); });
+          [&process](const std::string& message) { process.log_source_error("substream: " + message); });
     }
   }
   const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes,

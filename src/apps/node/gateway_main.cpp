@@ -61,7 +61,8 @@ void run_gateway(NodeProcess& process) {
                    .archive_count = config.count_wired_nodes(Role::kArchive),
                    .retired_nodes = config.wired.retired,
                    .placement = config.wired.placement,
-                   .has_radio = config.has_radio()},
+                   .has_radio = config.has_radio(),
+                   .management_secret = config.management_secret},
                   make_receiver);
   runtime.start_node(gateway, [&](const NodeConfig& new_config) {
     server->reload(new_config.http.directory);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <malloc.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -10,6 +11,7 @@
 #include "runtime/posix_file_system.h"
 #include "runtime/program.h"
 #include "runtime/radio_loop.h"
+#include "runtime/terminal_text.h"
 #include "testbed/node/testbed_platform.h"
 #include "wire/radio_frame.h"
 
@@ -44,15 +46,32 @@ std::optional<int> parse_options(const std::string& name, int argument_count, ch
   }
 }
 
+NodeConfig load_role_config(Role role, const std::string& path) {
+  NodeConfig config = load_node_config(path);
+  if (config.id.role == role) return config;
+  throw ConfigError(
+      fmt::format("{} configures {}; run it with ridgeline-{}", path, to_string(config.id), to_string(config.id.role)));
+}
+
 }  // namespace
 
-NodeProcess::NodeProcess(std::filesystem::path config_path, NodeConfig config, std::optional<std::size_t> testbed_slot)
-    : config_path_(std::move(config_path)), config_(std::move(config)) {
+NodeProcess::NodeProcess(std::filesystem::path config_path, NodeConfig config, std::optional<std::size_t> testbed_slot,
+                         Invocation invocation)
+    : config_path_(std::move(config_path)),
+      config_(std::move(config)),
+      invocation_(std::move(invocation)),
+      is_in_testbed_(testbed_slot.has_value()) {
   if (!config_.data_directory.empty()) file_system_ = make_posix_file_system(config_.data_directory);
   if (config_.has_radio()) transport_.emplace(config_.radio.listen_address, config_.radio.neighbors);
   platform_ = testbed_slot ? std::make_unique<TestbedPlatform>(config_.id, *testbed_slot, config_path_.parent_path(),
                                                                make_recorder_name(config_.id))
                            : std::make_unique<Platform>();
+  recent_log_ = std::make_unique<RecentLog>(platform_->get_clock().get_now());
+  if (config_.management_key) {
+    channel_server_.emplace(*config_.management_key, platform_->get_boot_id(),
+                            [this](MonotonicTime now, ByteView request) { return run_operation(*this, now, request); });
+    config_.mesh.answer_management_request = std::bind_front(&ChannelServer::answer_packet, &*channel_server_);
+  }
   if (transport_) radio_ = platform_->make_radio_device(*transport_);
   if (transport_ && transport_->was_address_missing()) {
     log_message(fmt::format("the radio is down until this host has the address of radio.listen, {}",
@@ -86,7 +105,28 @@ NodeContext NodeProcess::make_context() const {
   return context;
 }
 
-void NodeProcess::log_message(std::string_view message) const {
+std::optional<OperationError> NodeProcess::request_restart(const RestartRequest& request) try {
+  invocation_.check_files();
+  log_message("restarting at the request of " + replace_control_characters(request.operator_name));
+  is_restart_requested_ = true;
+  return std::nullopt;
+} catch (const std::exception& error) {
+  // A node that cannot start could not be reached again.
+  return OperationError{
+      fmt::format("the node keeps running, because it could not start again: {:.2000}", error.what())};
+}
+
+// An exit would strand a node that runs without a supervisor.
+void NodeProcess::restart_process(Node& node) {
+  node.stop(platform_->get_clock().get_now());
+  ::close_range((is_in_testbed_ ? kControlBlockDescriptor : STDERR_FILENO) + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  ::execvp(invocation_.arguments[0], invocation_.arguments);
+  log_message(fmt::format("cannot start {}: {}", invocation_.arguments[0], std::generic_category().message(errno)));
+  std::_Exit(kExitFailure);
+}
+
+void NodeProcess::write_log_line(std::string_view message, bool is_source_error) const {
+  recent_log_->add_line(platform_->get_clock().get_now(), message, is_source_error);
   std::fputs(fmt::format("{}: {}\n", to_string(config_.id), message).c_str(), stderr);
 }
 
@@ -150,6 +190,7 @@ void NodeProcess::run_radio_node(Node& node) {
   }
   while (true) {
     loop.run_once();
+    if (is_restart_requested_) restart_process(node);
     // An exchange would wait for all pending stores.
     if (pending_signals == 0) continue;
     const std::uint32_t signals = pending_signals.exchange(0);
@@ -173,16 +214,16 @@ int run_node_program(Role role, int argument_count, char** arguments, void (*run
     std::signal(SIGUSR1, record_signal);
     Options options;
     if (const std::optional<int> status = parse_options(name, argument_count, arguments, options)) return *status;
-    NodeConfig config = load_node_config(options.config_path);
-    if (config.id.role != role) {
-      throw ConfigError(fmt::format("{} configures {}; run it with ridgeline-{}", options.config_path,
-                                    to_string(config.id), to_string(config.id.role)));
-    }
-    if (options.is_check_only) {
+    const auto check_files = [&] {
+      const NodeConfig config = load_role_config(role, options.config_path);
       if (check_config != nullptr) check_config(config);
+    };
+    if (options.is_check_only) {
+      check_files();
       return 0;
     }
-    NodeProcess process(options.config_path, std::move(config), options.testbed_slot);
+    NodeProcess process(options.config_path, load_role_config(role, options.config_path), options.testbed_slot,
+                        {arguments, check_files});
     // Thousands of these lines would hide a crash in the test bed's log.
     if (!options.testbed_slot)
       process.log_message("starting version " RIDGELINE_VERSION " from " + options.config_path);

@@ -3,19 +3,31 @@
 #include <functional>
 
 #include "config/node_config.h"
+#include "management/channel_server.h"
+#include "management/managed_node.h"
+#include "management/recent_log.h"
 #include "runtime/host_sensors.h"
 #include "runtime/platform.h"
 
 namespace ridgeline {
 
 // What the four node programs share: the configuration, the platform, the radio and the operator's signals.
-class NodeProcess {
+class NodeProcess final : private ManagedNode {
  public:
   // Applies the role's own part of a configuration that was read again. May throw ConfigError.
   using ReloadHandler = std::function<void(const NodeConfig& config)>;
 
+  // How the process was started.
+  struct Invocation {
+    // main()'s, ending with a null pointer.
+    char** arguments = nullptr;
+    // Throws ConfigError if a start with the present files would fail.
+    std::function<void()> check_files;
+  };
+
   // `testbed_slot` is given by `ridgeline up`.
-  NodeProcess(std::filesystem::path config_path, NodeConfig config, std::optional<std::size_t> testbed_slot);
+  NodeProcess(std::filesystem::path config_path, NodeConfig config, std::optional<std::size_t> testbed_slot,
+              Invocation invocation);
 
   [[nodiscard]] const std::filesystem::path& get_config_path() const { return config_path_; }
   [[nodiscard]] const NodeConfig& get_config() const { return config_; }
@@ -25,8 +37,9 @@ class NodeProcess {
   // With the radio and the data directory, if the role has them.
   [[nodiscard]] NodeContext make_context() const;
 
-  // Writes a line to standard error.
-  void log_message(std::string_view message) const;
+  // These write a line to standard error and to the log that operators read remotely. Thread-safe.
+  void log_message(std::string_view message) const { write_log_line(message, /*is_source_error=*/false); }
+  void log_source_error(std::string_view message) const { write_log_line(message, /*is_source_error=*/true); }
   // For SIGHUP. The first may run on any thread. Each logs why it keeps the previous configuration, if it does.
   [[nodiscard]] std::optional<NodeConfig> read_new_config() const;
   void apply_config(Node& node, const NodeConfig& config, const ReloadHandler& on_reload = {});
@@ -38,6 +51,10 @@ class NodeProcess {
   [[noreturn]] void run_radio_node(Node& node);
 
  private:
+  [[nodiscard]] LogResponse read_log(MonotonicTime now) const override { return recent_log_->read_lines(now); }
+  std::optional<OperationError> request_restart(const RestartRequest& request) override;
+  [[noreturn]] void restart_process(Node& node);
+  void write_log_line(std::string_view message, bool is_source_error) const;
   void log_refusal(const ConfigError& error) const;
   void store_key_ids(const MeshKeys& keys);
   [[nodiscard]] NodeInfo get_node_info() const;
@@ -51,6 +68,12 @@ class NodeProcess {
   NodeInfo info_;
   // Empty in the test bed, whose host's sensors are not the node's.
   std::optional<SensorMonitor> sensors_;
+  Invocation invocation_;
+  bool is_in_testbed_;
+  std::unique_ptr<RecentLog> recent_log_;
+  // Empty without a management key.
+  std::optional<ChannelServer> channel_server_;
+  bool is_restart_requested_ = false;
 };
 
 // The main() of a node program. A node is stopped by any fatal signal.

@@ -111,6 +111,9 @@ Task<> handle_list_presets(Exchange& exchange);
 Task<> release_cameras(ServerState& server, std::string operator_name);
 Json describe_steering(const SteeringState& state);
 
+Task<> handle_read_node_log(Exchange& exchange);
+Task<> handle_restart_node(Exchange& exchange);
+
 Task<> handle_list_cameras(Exchange& exchange);
 Task<> handle_get_camera(Exchange& exchange);
 Task<> handle_set_pin(Exchange& exchange);

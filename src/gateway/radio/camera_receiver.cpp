@@ -105,6 +105,12 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     }
   }
 
+  void send_management_request(MonotonicTime now, NodeId node, ByteView payload) override {
+    if (payload.size() > kMaxRoutedPayloadBytes) return;
+    mesh_.send_packet(now, {.kind = PacketKind::kManagementRequest, .gateway = context_.id.index, .endpoint = node},
+                      payload);
+  }
+
   void mark_saved(CameraId id, BlockId block) override {
     if (Camera* const camera = find_camera(id)) camera->session.mark_saved(block);
   }
@@ -200,6 +206,9 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
       const std::optional<RelayTelemetry> telemetry = decode_relay_telemetry(header.endpoint, frame.payload);
       is_valid = telemetry.has_value();
       if (is_valid) listener_.handle_relay_telemetry(now, *telemetry);
+    } else if (header.kind == PacketKind::kManagementReply) {
+      listener_.handle_management_reply(now, header.endpoint, frame.payload);
+      is_valid = true;
     } else if (camera && header.kind == PacketKind::kSteeringReport) {
       listener_.handle_steering_report(now, header.endpoint.index, frame.payload);
       is_valid = true;

@@ -72,6 +72,7 @@ class CameraReceiver : public Node {
     virtual void handle_archive_query(MonotonicTime /*now*/, CameraId /*camera*/, BlockId /*query*/) {}
     // `payload` has not been verified.
     virtual void handle_steering_report(MonotonicTime /*now*/, CameraId /*camera*/, ByteView /*payload*/) {}
+    virtual void handle_management_reply(MonotonicTime /*now*/, NodeId /*node*/, ByteView /*payload*/) {}
     virtual void handle_relay_telemetry(MonotonicTime now, const RelayTelemetry& telemetry) = 0;
   };
 
@@ -85,6 +86,8 @@ class CameraReceiver : public Node {
   virtual void set_pinned(CameraId camera, bool is_pinned) = 0;
   // Sends a sealed command once. Successive calls take the routes of the camera's recent statuses in turn.
   virtual void send_steering_command(MonotonicTime /*now*/, CameraId /*camera*/, ByteView /*payload*/) {}
+  // Sends a packet of the control channel once, if `node` has lately sent to this gateway.
+  virtual void send_management_request(MonotonicTime /*now*/, NodeId /*node*/, ByteView /*payload*/) {}
   // Two archive nodes hold the block, so the camera may delete its copy.
   virtual void mark_saved(CameraId camera, BlockId block) = 0;
   virtual void set_archive_answer(MonotonicTime /*now*/, CameraId /*camera*/, const ArchiveAnswer& /*answer*/) {}

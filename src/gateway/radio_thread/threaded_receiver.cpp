@@ -106,6 +106,9 @@ class RadioSide final : public Node, private CameraReceiver::Listener, private O
   void handle_steering_report(MonotonicTime /*now*/, CameraId camera, ByteView payload) override {
     notify_listener(&Listener::handle_steering_report, camera, Bytes(payload.begin(), payload.end()));
   }
+  void handle_management_reply(MonotonicTime /*now*/, NodeId node, ByteView payload) override {
+    notify_listener(&Listener::handle_management_reply, node, Bytes(payload.begin(), payload.end()));
+  }
   void handle_relay_telemetry(MonotonicTime /*now*/, const RelayTelemetry& telemetry) override {
     notify_listener(&Listener::handle_relay_telemetry, telemetry);
   }
@@ -176,6 +179,9 @@ class ProtocolSide final : public ThreadedReceiver {
   }
   void send_steering_command(MonotonicTime /*now*/, CameraId camera, ByteView payload) override {
     call_receiver(&CameraReceiver::send_steering_command, camera, Bytes(payload.begin(), payload.end()));
+  }
+  void send_management_request(MonotonicTime /*now*/, NodeId node, ByteView payload) override {
+    call_receiver(&CameraReceiver::send_management_request, node, Bytes(payload.begin(), payload.end()));
   }
   void mark_saved(CameraId camera, BlockId block) override {
     call_receiver(&CameraReceiver::mark_saved, camera, block);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/http/credentials.h"
+#include "management/channel_packets.h"
 #include "testbed/model/node_configs.h"
 
 namespace ridgeline {
@@ -71,6 +72,9 @@ NodeConfig build_node_config(const RunPlan& plan, NodeId id) {
   config.is_viewer_gateway = id.role == Role::kGateway && !plan.topology.has_site(id);
   if (config.has_radio()) add_radio(plan, listen_address, config);
   if (is_wired(id.role)) add_wired(plan, listen_address, config);
+  const Key management_secret = plan.secret.derive_key("management");
+  if (id.role == Role::kGateway) config.management_secret = management_secret;
+  if (config.has_radio() && !is_wired(id.role)) config.management_key = derive_management_key(management_secret, id);
   if (id.role == Role::kGateway) add_gateway(plan, config);
   if (id.role == Role::kArchive) config.archive = make_archive_config(plan.scenario, plan.topology);
   if (id.role == Role::kCamera) {

@@ -1,0 +1,1 @@
+ridgeline_add_library(management ridgeline_wire)

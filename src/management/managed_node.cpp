@@ -1,0 +1,24 @@
+#include "management/managed_node.h"
+
+namespace ridgeline {
+namespace {
+
+OperationResponse run_request(ManagedNode& node, MonotonicTime now, const ReadLogRequest& /*request*/) {
+  return node.read_log(now);
+}
+
+OperationResponse run_request(ManagedNode& node, MonotonicTime /*now*/, const RestartRequest& request) {
+  if (const std::optional<OperationError> error = node.request_restart(request)) return *error;
+  return RestartResponse{};
+}
+
+}  // namespace
+
+Bytes run_operation(ManagedNode& node, MonotonicTime now, ByteView request) {
+  const std::optional<OperationRequest> parsed = parse_operation_request(request);
+  if (!parsed) return encode_operation_response(OperationError{"the node's version does not have this operation"});
+  return encode_operation_response(
+      std::visit([&](const auto& value) { return run_request(node, now, value); }, *parsed));
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,1 @@
+ridgeline_add_test(management ridgeline_management ridgeline_testbed_simulator)
