@@ -6,7 +6,7 @@ namespace ridgeline {
 namespace {
 
 // High enough that an idle mesh takes near-shortest routes.
-constexpr double kProgressExponent = 8;
+constexpr double kProgressExponent = 10;
 // Higher, because a loss costs a timeout and probes besides its airtime.
 constexpr double kReceptionExponent = 14;
 // A frame's airtime at the radio's full rate counts as this distance. A hop counts as its progress or as its airtime,
@@ -22,11 +22,13 @@ constexpr double kMinPrimaryWeight = 1e-5;
 // their ratio, with that exponent, because their errors and delays grow with them.
 constexpr double kTemperature = 0.5;
 constexpr double kSurchargeExponent = 14;
-// An offer of this age has risen halfway to the mean of the current ones, but at most to that multiple.
+// The longer the beacon interval, the less an unused neighbor's offer is trusted. At this age it has risen halfway to
+// the mean of the current ones, but at most by that share of itself per second of the interval beyond the first.
 constexpr double kStaleOfferSeconds = 0.6;
-constexpr double kMaxStaleOfferRatio = 4;
-// A candidate that is neither primary nor in use must be cheaper by this share and by one hop.
-constexpr double kFeasibilityMargin = 0.35;
+constexpr double kStaleOfferRisePerSecond = 0.75;
+// A candidate that is neither primary nor in use must be cheaper by one hop, and by this share per second of the
+// interval.
+constexpr double kFeasibilityMarginPerSecond = 0.07;
 constexpr double kMinUsedWeight = 0.02;
 
 // The logarithm of the idle weight of a hop without progress, and of the factor for a silent link. The first costs a
@@ -205,6 +207,7 @@ void Router::score_candidates(const Route& route, ForwardSet& set) {
 void Router::update_prices(MonotonicTime now, RoutingTable::Routes& routes, const RadioPrices& prices,
                            const NodeLoad& load, Duration beacon_interval) {
   const double elapsed_s = to_seconds(now - std::exchange(price_time_, now));
+  beacon_interval_s_ = to_seconds(beacon_interval);
   for (std::size_t index = 0; index < routes.size(); ++index) {
     Route& route = routes[index];
     ForwardSet& set = forward_sets_.at(index);
@@ -219,18 +222,19 @@ void Router::update_prices(MonotonicTime now, RoutingTable::Routes& routes, cons
     }
     SurchargeHistory& history = set.history;
     const double surcharge_m = route.congestion_surcharge_m;
-    history.settled_congestion_m = std::min(
-        surcharge_m,
-        std::lerp(history.settled_congestion_m, surcharge_m, elapsed_s / (elapsed_s + to_seconds(beacon_interval))));
+    history.settled_congestion_m = std::min(surcharge_m, std::lerp(history.settled_congestion_m, surcharge_m,
+                                                                   elapsed_s / (elapsed_s + beacon_interval_s_)));
     summarize_load(route, load, set);
   }
 }
 
 // Babel's feasibility condition on the priced distance. Acks keep the offer of a neighbor in use current.
-bool Router::is_cheaper(const Route& route, const ForwardSet& set, const Candidate& candidate, double offer_m) {
-  const double limit_m = candidate.is_feasible && candidate.weight > kMinUsedWeight
-                             ? route.congestion_surcharge_m
-                             : (1 - kFeasibilityMargin) * set.history.settled_congestion_m - set.hop_airtime_m;
+bool Router::is_cheaper(const Route& route, const ForwardSet& set, const Candidate& candidate, double offer_m) const {
+  const double limit_m =
+      candidate.is_feasible && candidate.weight > kMinUsedWeight
+          ? route.congestion_surcharge_m
+          : (1 - kFeasibilityMarginPerSecond * beacon_interval_s_) * set.history.settled_congestion_m -
+                set.hop_airtime_m;
   const Neighbor& neighbor = *candidate.neighbor;
   return offer_m + std::max(0.0, -candidate.effective_progress_m) < limit_m && route.is_reachable() &&
          neighbor.find_route(route.gateway)->sequence == route.sequence && neighbor.get_penalty_m() == 0;
@@ -247,9 +251,10 @@ void Router::price_candidates(MonotonicTime now, Route& route, const RadioPrices
     double offer_m = neighbor.find_route(route.gateway)->congestion_surcharge_m;
     if (neighbor.id.role == Role::kRelay && offer_m < set.history.mean_offer_m) {
       const double age_s = to_seconds(now - neighbor.advertisement_time);
-      offer_m =
-          std::lerp(offer_m, std::min(set.history.mean_offer_m, kMaxStaleOfferRatio * (offer_m + base_m) - base_m),
-                    age_s / (age_s + kStaleOfferSeconds));
+      offer_m = std::lerp(offer_m,
+                          std::min(set.history.mean_offer_m,
+                                   offer_m + kStaleOfferRisePerSecond * (beacon_interval_s_ - 1) * (offer_m + base_m)),
+                          age_s / (age_s + kStaleOfferSeconds));
     }
     candidate.is_feasible = candidate.is_primary || is_cheaper(route, set, candidate, offer_m);
     const double link_m = candidate.airtime_m / candidate.reception_rate * prices.compute_link_price(neighbor);

@@ -8,7 +8,7 @@
 namespace ridgeline {
 
 // Geographic forwarding by progress per priced airtime. Each aggregate goes to a neighbor that is drawn with the weight
-//   reception rate^14 x (progress / airtime)^8 x (base + congestion surcharge)^-14 x the link's present state.
+//   reception rate^14 x (progress / airtime)^10 x (base + congestion surcharge)^-14 x the link's present state.
 // Progress is in metres, where slow links count as longer. A route's congestion surcharge is the soft minimum, over its
 // next hops, of the link's airtime x its price + the neighbor's own surcharge. Silent links and neighbors that make no
 // progress take part in the same draw, with much lower weights. journal/priced-routing.md has the measurements.
@@ -84,7 +84,8 @@ class Router {
   [[nodiscard]] ForwardSet list_candidates(MonotonicTime now, const Route& route, const NeighborList& neighbors) const;
   static void compute_effective_progress(Route& route, ForwardSet& set);
   static void score_candidates(const Route& route, ForwardSet& set);
-  static bool is_cheaper(const Route& route, const ForwardSet& set, const Candidate& candidate, double offer_m);
+  [[nodiscard]] bool is_cheaper(const Route& route, const ForwardSet& set, const Candidate& candidate,
+                                double offer_m) const;
   void price_candidates(MonotonicTime now, Route& route, const RadioPrices& prices, ForwardSet& set) const;
   static void summarize_load(Route& route, const NodeLoad& load, ForwardSet& set);
 
@@ -95,6 +96,7 @@ class Router {
   // In the order of the routes.
   std::vector<ForwardSet> forward_sets_;
   MonotonicTime price_time_ = kDistantPast;
+  double beacon_interval_s_ = 1;
 };
 
 }  // namespace ridgeline

@@ -54,7 +54,7 @@ class RouterTest : public testing::Test, protected TestNeighbors {
 TEST_F(RouterTest, AnIdleMeshOfEqualRadiosChoosesByReceptionRateAndProgress) {
   const Neighbor& short_hop = add_next_hop(2400);
   Neighbor& long_hop = add_next_hop(3000);
-  EXPECT_NEAR(measure_share(short_hop), 1 / (1 + std::pow(3000.0 / 2400, 8)), 0.02);
+  EXPECT_NEAR(measure_share(short_hop), 1 / (1 + std::pow(3000.0 / 2400, 10)), 0.02);
   EXPECT_EQ(get_route().airtime_surcharge_m + get_route().congestion_surcharge_m, 0);
 
   for (int index = 0; index < 100; ++index) long_hop.sender.get_model().get_reception().add_data(now, 1, 2);
