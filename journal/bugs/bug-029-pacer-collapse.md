@@ -70,3 +70,6 @@ the camera and gateway. Only `field_radio` was rerun after the last changes to e
 Every target is met, except `field_radio`'s 600 ms, as before. Airtime changed by at most 1.1%. A harsher case does lose:
 170 cameras at one gateway on field radios that suddenly slow to 35%. With limits of 24 and 36 tolerated frames, on either side
 of the chosen 32, 0.52 to 0.61 was viewable, against 0.63 to 0.64 with the pacer's changes off.
+
+**Since the [link model](../link-model.md),** a link's rate no longer comes from delays. The three columns are 0.96, 0.96 and 0.76, on 12, 4 and
+12 fresh seeds. The expected failure is now `LinkJitter.DelaysVideoWithOver100MillisecondsOnEachOfEightSlowHops`, and `PacerRecoveryTest` is `RateRecoveryTest`.
