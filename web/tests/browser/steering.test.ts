@@ -128,6 +128,8 @@ describe("steering", () => {
     const page = await openControls(test, 1);
     const name = "<b>Fork & ridge";
     page.on("dialog", (dialog) => void dialog.accept(name));
+    // A preset gives no pose until the camera's pan has proved to have a sensor.
+    await getButton(page, "Pan right").click({ delay: 300 });
     await getButton(page, "Zoom in").click({ delay: 600 });
     const saved = await waitForPose(1, "the camera has zoomed", (pose) => pose.field_of_view_deg < 70);
     await getButton(page, "Save preset…").click();
@@ -135,7 +137,12 @@ describe("steering", () => {
     await getButton(page, "Home").click();
     await waitForPose(1, "the camera is at Home", (pose) => pose.field_of_view_deg === 70);
     await getButton(page, name).click();
-    await waitForPose(1, "the camera is at the preset", (pose) => pose.field_of_view_deg === saved.field_of_view_deg);
+    const pose = await waitForPose(
+      1,
+      "the camera is at the preset",
+      (next) => next.field_of_view_deg === saved.field_of_view_deg,
+    );
+    assert.ok(isNear(pose.bearing_deg, saved.bearing_deg));
     await getButton(page, `Remove ${name}`).click();
     await getButton(page, name).waitFor({ state: "detached" });
   });
