@@ -123,7 +123,7 @@ struct HoldResult {
 struct StoreTraffic {
   // How long they wait for the network.
   Duration queue_delay{};
-  // Since boot, counting each block once.
+  // Since boot, counting a block once for each time that it has left.
   std::uint64_t delivered_bytes = 0;
   // The part that was passed on for peers.
   std::uint64_t carried_bytes = 0;

@@ -277,7 +277,6 @@ void ConnectionTable::expire_connection(MonotonicTime now, NodeId node) {
 }
 
 void ConnectionTable::flush_queues(MonotonicTime now) {
-  for (auto& [node, connection] : get_connections(Role::kGateway)) connection.subscriber.flush(now);
   auto entry = connections_.upper_bound(last_flushed_node_);
   for (std::size_t count = 0; count < connections_.size() && services_.budget.has_tokens(); ++count, ++entry) {
     if (entry == connections_.end()) entry = connections_.begin();

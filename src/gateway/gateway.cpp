@@ -13,6 +13,7 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kViewerTickInterval = 100ms;
+constexpr Duration kBusyLinkDelay = 100ms;
 constexpr Duration kBudgetFlushInterval = 5ms;
 // Live video starts after this long even if a peer or an archive node has not reported its epochs.
 constexpr Duration kEpochTimeout = 1s;
@@ -264,11 +265,12 @@ class Gateway::Implementation final : private PeerRouter::Listener,
           now, monitor.is_interrupted(now) ? 0us : connections.compute_queue_delay(now, /*includes_peers=*/false));
     }
     const StoreTraffic traffic = archive->get_store_traffic(now);
-    budget.poll(now, {monitor.is_interrupted(now) ? 0us : traffic.queue_delay,
-                      connections.compute_queue_delay(now, /*includes_peers=*/true),
+    const Duration subscriber_delay = connections.compute_queue_delay(now, /*includes_peers=*/true);
+    budget.poll(now, {monitor.is_interrupted(now) ? 0us : traffic.queue_delay, subscriber_delay,
                       live_bytes_ + traffic.carried_bytes, traffic.delivered_bytes, connections.get_acked_bytes()});
     archive->set_store_rate_limit(now, budget.get_archive_limit(now));
-    uplink.set_shedding_viewers(budget.is_making_room() || budget.get_archive_limit(now));
+    uplink.set_link_busy(std::max(traffic.queue_delay, subscriber_delay) >= kBusyLinkDelay &&
+                         !budget.is_making_room() && !budget.get_archive_limit(now));
     uplink.poll(now, traffic.delivered_bytes, monitor.list_working_peers(now), monitor.is_interrupted(now));
     receiver->set_uplink_capacity(now, uplink.get_pricer().get_capacity());
     receiver->set_uplink_surcharge_m(now, uplink.get_pricer().get_surcharge_m());

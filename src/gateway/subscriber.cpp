@@ -211,7 +211,6 @@ void Subscriber::flush(MonotonicTime now) {
 void Subscriber::send(Message encoded) {
   sent_bytes_ += encoded.body.size();
   counters_.sent_bytes += encoded.body.size();
-  budget_.spend_tokens(encoded.body.size());
   network_.send(node_, std::move(encoded));
 }
 
@@ -226,7 +225,7 @@ Duration Subscriber::get_queue_delay(MonotonicTime now) const {
 }
 
 bool Subscriber::is_window_open() const {
-  return sent_bytes_ - acked_bytes_ < get_window_bytes() && budget_.has_tokens(is_peer());
+  return sent_bytes_ - acked_bytes_ < get_window_bytes() && budget_.has_tokens();
 }
 
 bool Subscriber::has_expired(MonotonicTime now, const QueueEntry& entry) const {
@@ -242,6 +241,8 @@ void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue, s
     const std::uint64_t earlier_sent_bytes = sent_bytes_;
     dispatch_entry(now, queue.front(), is_expired);
     if (sent_bytes_ == earlier_sent_bytes) continue;
+    // A forced block is the archive's copy.
+    if (forced_count <= 0) budget_.spend_tokens(sent_bytes_ - earlier_sent_bytes);
     window_floor_.record_send(now, sent_bytes_, acked_bytes_);
     round_trip_window_.record_send(now, sent_bytes_, acked_bytes_, window_floor_.get_round_trip());
   }

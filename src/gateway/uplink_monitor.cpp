@@ -144,7 +144,7 @@ void UplinkMonitor::poll(MonotonicTime now, std::uint64_t delivered_bytes, const
                                 has_backlog(now) && unsaved_blocks_.front().time > interruption_time_ &&
                                 now - unsaved_blocks_.front().time >= kMaxRetryLatency;
   const bool is_own_fault = is_majority_without(&PeerState::lag_end_time, &PeerState::slow_end_time);
-  const bool is_saturated = !is_shedding_viewers_ && has_quorum_ && !is_interrupted &&
+  const bool is_saturated = is_link_busy_ && has_quorum_ && !is_interrupted &&
                             get_save_state(now) != SaveState::kNormal &&
                             slowdown_.get_gradual_growth() >= kSaturatedGrowth;
   pricer_.poll(now, delivered_bytes, is_saturated, /*can_move_cameras=*/is_own_fault && !is_too_slow_);

@@ -26,8 +26,8 @@ class UplinkMonitor {
   void record_peer_heartbeat(GatewayId peer, MonotonicTime send_time) { peers_[peer].heartbeat_time = send_time; }
   // Whether enough archive nodes are writable for every camera.
   void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
-  // While so, a lag says nothing about what the link can save.
-  void set_shedding_viewers(bool is_shedding) { is_shedding_viewers_ = is_shedding; }
+  // Whether blocks queue in the network, with no viewers left to shed. Otherwise a lag says nothing about its capacity.
+  void set_link_busy(bool is_busy) { is_link_busy_ = is_busy; }
 
   // `delivered_bytes` is as in StoreTraffic. `working_peers` could take over the cameras. `is_interrupted` is
   // PeerMonitor::is_interrupted().
@@ -90,7 +90,7 @@ class UplinkMonitor {
   ExponentialBackoff hold_down_{30s, 8min, 8min};
   UplinkPricer pricer_;
   bool has_quorum_ = true;
-  bool is_shedding_viewers_ = false;
+  bool is_link_busy_ = false;
   bool is_too_slow_ = false;
 };
 

@@ -34,12 +34,20 @@ class UplinkPricer {
     void update_rate(double elapsed_s);
   };
 
-  void update_capacity(MonotonicTime now, double elapsed_s, bool is_saturated);
+  // The start of an interval in which the link has been saturated.
+  struct Measurement {
+    MonotonicTime start_time;
+    std::uint64_t saved_bytes = 0;
+  };
+
+  void record_capacity(MonotonicTime now, bool can_move_cameras);
+  void probe_capacity(MonotonicTime now, double elapsed_s);
 
   std::function<void(std::string_view)> log_warning_;
   RateMeter live_;
   RateMeter saved_;
   std::uint64_t saved_bytes_ = 0;
+  Measurement measurement_;
   MonotonicTime poll_time_ = kDistantPast;
   // Bytes per second.
   std::optional<double> capacity_;

@@ -12,6 +12,8 @@ constexpr Duration kTargetDelay = 60ms;
 // Of the link. It carries substreams and keyframes, and cameras keep the footage that the rest cannot.
 constexpr double kMinSubscriberShare = 0.15;
 constexpr double kUsedShare = 0.97;
+// A link that carries less of its measured capacity is not the bottleneck.
+constexpr double kMinCapacityShare = 0.7;
 constexpr double kMeanWeight = 0.2;
 // Of the live video's rate: what copies that queue must get at least, and what is reserved for them.
 constexpr double kMinProgressFactor = 1.05;
@@ -20,8 +22,8 @@ constexpr double kDrainFactor = 1.2;
 constexpr Duration kMaxSubscriberDelay = 200ms;
 constexpr Duration kArchiveLimitDuration = 3s;
 constexpr double kBacklogFactor = 1.3;
-// The capacity grows by this share, times the intervals since the last episode: 7% after 5 s, and twofold after 17 s.
-constexpr double kProbeAcceleration = 0.0002;
+// The capacity grows by this share, times the intervals since the last episode: 7% after 3 s, and twofold after 10 s.
+constexpr double kProbeAcceleration = 0.0006;
 // By then, what the subscribers had in flight has left the link.
 constexpr int kMaxTrialIntervalCount = 8;
 constexpr Duration kMaxBurst = 50ms;
@@ -31,10 +33,6 @@ constexpr Duration kMaxBurst = 50ms;
 void ViewerBudget::refill_tokens(MonotonicTime now) {
   const Duration elapsed = now - std::exchange(refill_time_, now);
   if (capacity_) token_bytes_ = std::min(token_bytes_ + limit_ * to_seconds(elapsed), limit_ * to_seconds(kMaxBurst));
-}
-
-bool ViewerBudget::has_tokens(bool is_peer) const {
-  return !capacity_ || token_bytes_ >= (is_peer ? -*capacity_ * to_seconds(kMaxBurst) : 0);
 }
 
 bool ViewerBudget::is_making_room() const { return capacity_ && episode_.interval_count <= kMaxTrialIntervalCount; }
@@ -53,6 +51,7 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   const double subscriber_rate = static_cast<double>(sample.subscriber_bytes - start.subscriber_bytes) / elapsed_s;
   mean_live_rate_ +=
       kMeanWeight * (static_cast<double>(sample.live_bytes - start.live_bytes) / elapsed_s - mean_live_rate_);
+  mean_total_rate_ += kMeanWeight * (archive_rate + subscriber_rate - mean_total_rate_);
   const bool is_delayed = std::exchange(min_delay_, Duration::max()) > kTargetDelay;
   if (sample.subscriber_queue_delay > kMaxSubscriberDelay && (is_delayed || now < archive_limit_end_time_) &&
       archive_rate > kMinProgressFactor * mean_live_rate_) {
@@ -80,18 +79,21 @@ void ViewerBudget::continue_episode(MonotonicTime now, double archive_rate, doub
     }
   }
   calm_interval_count_ = 0;
-  episode.total_rate_sum += archive_rate + subscriber_rate;
-  // Acks come in bursts, so this takes the least mean.
-  const double mean_rate = episode.total_rate_sum / ++episode.interval_count;
-  capacity_ = episode.interval_count == 1 ? mean_rate : std::min(*capacity_, mean_rate);
+  const double total_rate = archive_rate + subscriber_rate;
+  // Later intervals show the limit and not the link, so a fault of the archive would drive the estimate to zero.
+  if (episode.interval_count++ == 0) capacity_ = std::max(total_rate, kMinCapacityShare * capacity_.value_or(0));
   limit_ = kMinSubscriberShare * *capacity_;
-  if (episode.is_shared) return;
   const double freed_rate = episode.subscriber_rate - subscriber_rate;
-  // Subscribers that were at the floor before have nothing to free.
-  if (episode.subscriber_rate < 2 * limit_ && episode.interval_count < kMaxTrialIntervalCount) return;
-  if (freed_rate < episode.subscriber_rate / 2 && episode.interval_count < kMaxTrialIntervalCount) return;
-  episode.is_shared = archive_rate - episode.archive_rate >= freed_rate / 4;
-  if (episode.is_shared) return;
+  const bool has_freed_link = episode.subscriber_rate >= 2 * limit_ && freed_rate >= episode.subscriber_rate / 2;
+  if (episode.interval_count >= kMaxTrialIntervalCount) {
+    // Only an archive that fills the link justifies the floor for longer.
+    if (mean_total_rate_ >= kMinCapacityShare * *capacity_) return;
+  } else if (!has_freed_link || episode.is_shared) {
+    return;
+  } else if (archive_rate - episode.archive_rate >= freed_rate / 4) {
+    episode.is_shared = true;
+    return;
+  }
   backoff_.record_failure(now);
   remove_limit("that did not speed up saving");
 }

@@ -31,8 +31,7 @@ class ViewerBudget {
   void refill_tokens(MonotonicTime now);
   void spend_tokens(std::size_t size_bytes) { token_bytes_ -= capacity_ ? static_cast<double>(size_bytes) : 0; }
 
-  // A peer goes first, since its copy serves many viewers.
-  [[nodiscard]] bool has_tokens(bool is_peer = false) const;
+  [[nodiscard]] bool has_tokens() const { return !capacity_ || token_bytes_ >= 0; }
   [[nodiscard]] bool is_limiting() const { return capacity_.has_value(); }
   // For the archive, while its backlog delays subscribers.
   [[nodiscard]] std::optional<DataRate> get_archive_limit(MonotonicTime now) const;
@@ -43,7 +42,6 @@ class ViewerBudget {
   // Consecutive intervals in which copies queue. Rates are in bytes per second.
   struct Episode {
     int interval_count = 0;
-    double total_rate_sum = 0;
     double subscriber_rate = 0;
     double archive_rate = 0;
     bool is_shared = false;
@@ -58,6 +56,7 @@ class ViewerBudget {
   double limit_ = 0;
   // Of Sample::live_bytes.
   double mean_live_rate_ = 0;
+  double mean_total_rate_ = 0;
   double token_bytes_ = 0;
   MonotonicTime refill_time_ = kDistantPast;
   MonotonicTime interval_start_time_ = kDistantPast;

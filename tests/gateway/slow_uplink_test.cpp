@@ -61,7 +61,6 @@ TEST_F(SlowUplink, CamerasReturnAndStayIfThePeerIsNoFaster) {
 }
 
 TEST_F(SlowUplink, AnArchiveOutageAndItsBacklogMoveNoCamera) {
-  for (auto& [id, camera] : cluster.cameras) camera.block_bytes = TestCamera{}.block_bytes;
   for (const GatewayId gateway : {0, 1})
     cluster.get_partitioned_peers(gateway) = {{Role::kArchive, 0}, {Role::kArchive, 1}};
   EXPECT_THAT(run_cameras(20s), ::testing::IsEmpty());

@@ -72,6 +72,22 @@ TEST(UplinkSharing, SlowLinksOfTheArchiveCostViewersNothing) {
   EXPECT_GT(cluster.get_receiver(0).uplink_capacity.value(), DataRate{16'000'000});
 }
 
+TEST(UplinkSharing, ArchiveThatFailsWhileViewersAreLimitedDoesNotStarveThem) {
+  TestCluster cluster(1);
+  add_cameras(cluster);
+  const std::vector<TestViewer*> viewers = add_viewers(cluster, 20, 4, {0});
+  cluster.get_status(0).link_rate = DataRate{40'000'000};
+  cluster.run_for(1200ms);
+  cluster.get_status(0).link_rate.reset();
+  for (std::uint32_t node = 0; node < 3; ++node)
+    cluster.get_archive_host(node).endpoint->status.link_rate = DataRate{500'000};
+  cluster.run_for(6s);
+  const std::size_t live_count = viewers[7]->get_records(Kind::kLive).size();
+  cluster.run_for(10s);
+  // Of 400.
+  EXPECT_GT(viewers[7]->get_records(Kind::kLive).size(), live_count + 350);
+}
+
 TEST(UplinkSharing, BacklogOfAnArchiveOutageCostsViewersNothing) {
   TestCluster cluster(1);
   add_cameras(cluster);
