@@ -24,6 +24,7 @@ class CameraAllocation {
     Duration cpu_delay{};
     // All of the waits on the route.
     Duration total_delay{};
+    Duration base_round_trip{};
     // An upper bound on the wait of the camera's own blocks, whose bid may pass the queue.
     Duration own_delay{};
     int watcher_count = 0;
@@ -58,12 +59,16 @@ class CameraAllocation {
   MonotonicTime update_time_ = kDistantPast;
   Duration queue_delay_{};
   double latest_backfill_delay_s_ = 0;
+  // A starved relay reports its wait only now and then.
+  double peak_cpu_delay_s_ = 0;
   double mean_backfill_delay_s_ = 0;
   double backfill_bytes_per_second_;
   // For how long the backfill has met no queue beyond its target.
   double queueless_s_ = 0;
-  // For how long it has had no more than its floor.
-  double starved_s_ = 0;
+  // For how long live video has left it nothing.
+  double paused_s_ = 0;
+  // For how long the main stream has had its whole share.
+  double unshed_s_ = 0;
   // Decays, and so measures a rate.
   double saved_bytes_ = 0;
   Allocation allocation_;

@@ -16,9 +16,13 @@ constexpr Duration kDemandLifetime = 2s;
 // A queue is the gateway's to control if all but this share of its cameras cross it. They control the others
 // themselves.
 constexpr double kMaxBypassShare = 0.4;
+// Queues that come and go raise the mean before that quantile.
+constexpr int kMaxMeanOverLowDelay = 4;
+// The estimate grows only while this share of the cameras are below the target delay.
+constexpr double kHighDelayQuantile = 0.85;
 constexpr Duration kMinSaturatedDelay = 100ms;
 // Shorter or briefer queues drain by themselves, and do not lower the estimate at once.
-constexpr Duration kMinOverloadDelay = 300ms;
+constexpr Duration kMinOverloadDelay = 260ms;
 constexpr double kMinOverloadSeconds = 0.35;
 // A few cameras make the queue and the received rate fluctuate by themselves: by these amounts for one camera.
 constexpr double kBurstSeconds = 2;
@@ -32,11 +36,14 @@ constexpr double kSaturatedRateRiseSeconds = 3;
 constexpr double kMinCapacityOverSaturatedRate = 0.75;
 // The capacity's logarithm changes by this much per second and second of error. A decision takes 2 s to show in the
 // statuses, so a much higher gain oscillates.
-constexpr double kIntegralGain = 0.2;
+constexpr double kIntegralGain = 0.1;
 constexpr Duration kMaxError = 300ms;
 // And it rises by this much per second and share by which the mesh exceeds its saturated rate, up to the second.
 constexpr double kProbeGain = 6;
 constexpr double kMaxProbePerSecond = 1;
+// While hardly any camera has a queue, it rises by this much more per second, and so soon reaches the saturated rate.
+constexpr double kIdleGain = 0.15;
+constexpr Duration kMaxIdleDelay = 30ms;
 // Beyond this, the estimate has no effect and grows stale.
 constexpr double kMaxCapacityOverDemand = 1.5;
 
@@ -69,14 +76,20 @@ double RateAllocator::find_shortage(double capacity) const {
   return high;
 }
 
-Duration RateAllocator::find_shared_delay() const {
-  if (cameras_.empty()) return 0us;
+RateAllocator::Delays RateAllocator::summarize_delays() const {
+  if (cameras_.empty()) return {};
   std::vector<Duration> delays;
   delays.reserve(cameras_.size());
-  for (const auto& [id, entry] : cameras_) delays.push_back(entry.camera.demand.queue_delay);
-  const auto quantile = delays.begin() + static_cast<int>(kMaxBypassShare * static_cast<double>(delays.size()));
-  std::ranges::nth_element(delays, quantile);
-  return *quantile;
+  Duration sum{};
+  for (const auto& [id, entry] : cameras_)
+    sum += delays.emplace_back(std::min(entry.camera.demand.queue_delay, kLiveDeadline));
+  const auto select_quantile = [&](double share) {
+    const auto quantile = delays.begin() + static_cast<int>(share * static_cast<double>(delays.size()));
+    std::ranges::nth_element(delays, quantile);
+    return *quantile;
+  };
+  const Duration low = select_quantile(kMaxBypassShare);
+  return {std::clamp(sum / std::ssize(delays), low, kMaxMeanOverLowDelay * low), select_quantile(kHighDelayQuantile)};
 }
 
 void RateAllocator::measure_saturated_rate(double elapsed_s, double latest_rate, Duration delay) {
@@ -91,16 +104,21 @@ void RateAllocator::measure_saturated_rate(double elapsed_s, double latest_rate,
 }
 
 // Behind a standing queue, the received rate is the capacity. A slow integrator corrects for what the demands omit.
-void RateAllocator::update_mesh_capacity(double elapsed_s, Duration delay, double demand) {
+void RateAllocator::update_mesh_capacity(double elapsed_s, Delays delays, double demand) {
   double& capacity = mesh_capacity_;
   const double camera_count = std::max(1.0, static_cast<double>(cameras_.size()));
+  const Duration burst_delay = std::min(from_seconds(kBurstSeconds / camera_count), kTargetQueueDelay);
+  const Duration delay = delays.shared - burst_delay;
   if (delay > kMinOverloadDelay && saturation_s_ >= kMinOverloadSeconds + kBurstSeconds / camera_count)
     capacity = std::min(capacity, saturated_rate_);
   if (saturation_s_ > 0) capacity = std::max(capacity, kMinCapacityOverSaturatedRate * saturated_rate_);
-  // An empty queue alone proves no growth, since the cameras may have overreacted.
-  const double excess =
-      delay < kTargetQueueDelay && saturated_rate_ > 0 ? live_bytes_per_second_ / saturated_rate_ - 1 : 0;
-  capacity *= std::exp(elapsed_s * (std::clamp(kProbeGain * (excess - kRateNoisePerCamera / std::sqrt(camera_count)),
+  // An empty queue alone proves little growth, since the cameras may have overreacted.
+  const double excess = delays.high - burst_delay < kTargetQueueDelay && saturated_rate_ > 0
+                            ? live_bytes_per_second_ / saturated_rate_ - 1
+                            : 0;
+  const double idle_gain = delays.high < kMaxIdleDelay ? kIdleGain : 0;
+  capacity *= std::exp(elapsed_s * (idle_gain +
+                                    std::clamp(kProbeGain * (excess - kRateNoisePerCamera / std::sqrt(camera_count)),
                                                0.0, kMaxProbePerSecond) -
                                     kIntegralGain * to_seconds(std::min(delay - kTargetQueueDelay, kMaxError))));
   capacity = std::max(capacity, sum_live_rates(RateGrant::kMaxShortage));
@@ -115,9 +133,9 @@ void RateAllocator::update_grant(MonotonicTime now) {
                             (elapsed_s + kRateSmoothingSeconds);
   const double demand = sum_live_rates(0);
   if (controls_mesh_) {
-    const Duration delay = find_shared_delay();
-    measure_saturated_rate(elapsed_s, latest_rate, delay);
-    update_mesh_capacity(std::min(elapsed_s, 1.0), delay, demand);
+    const Delays delays = summarize_delays();
+    measure_saturated_rate(elapsed_s, latest_rate, delays.shared);
+    update_mesh_capacity(std::min(elapsed_s, 1.0), delays, demand);
   }
   double capacity = mesh_capacity_;
   grant_ = {};

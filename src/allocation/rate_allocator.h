@@ -8,7 +8,7 @@
 namespace ridgeline {
 
 // Long enough that a bottleneck stays busy between the turns of its cameras.
-inline constexpr Duration kTargetQueueDelay = 200ms;
+inline constexpr Duration kTargetQueueDelay = 170ms;
 
 // The share of its main stream that a camera may send under a gateway's RateGrant::shortage. It is the same for all
 // cameras with as many watchers, whatever their bitrates.
@@ -44,12 +44,19 @@ class RateAllocator {
     MonotonicTime status_time;
   };
 
+  struct Delays {
+    // The mean, as far as most cameras share it.
+    Duration shared{};
+    // What few cameras exceed.
+    Duration high{};
+  };
+
   // These rates are in bytes per second.
   [[nodiscard]] double sum_live_rates(double shortage) const;
   [[nodiscard]] double find_shortage(double capacity) const;
-  [[nodiscard]] Duration find_shared_delay() const;
+  [[nodiscard]] Delays summarize_delays() const;
   void measure_saturated_rate(double elapsed_s, double latest_rate, Duration delay);
-  void update_mesh_capacity(double elapsed_s, Duration delay, double demand);
+  void update_mesh_capacity(double elapsed_s, Delays delays, double demand);
 
   bool controls_mesh_;
   std::map<CameraId, Entry> cameras_;

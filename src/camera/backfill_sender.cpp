@@ -7,6 +7,10 @@ namespace {
 
 // From an attempt's last symbol. Outlasts the gateway's assembly of that attempt.
 constexpr Duration kRetryDelay = 3500ms;
+// After a longer pause, the gateway has abandoned the attempt.
+constexpr Duration kMaxSymbolInterval = 2800ms;
+// Retries make a typical round trip this many times as long as the least one.
+constexpr int kReportDelayPerRoundTrip = 8;
 // A relay's CPU time follows the bursts, not their bytes.
 constexpr Duration kBurstInterval = 100ms;
 // While nothing is being saved, backfill only probes for the archive's return.
@@ -25,7 +29,8 @@ void BackfillSender::handle_saved(MonotonicTime now, const SavedRange& range) {
 
 MonotonicTime BackfillSender::poll(MonotonicTime now) {
   const GatewayClient& client = uplink_.gateway_client;
-  if (transfer_ && client.has_failed(transfer_->gateway)) transfer_.reset();
+  if (transfer_ && (client.has_failed(transfer_->gateway) || now - symbol_time_ > kMaxSymbolInterval))
+    transfer_.reset();
   if (spool_.get_size_bytes() == 0 || !client.is_connected()) return kNever;
   if (now - burst_time_ >= kBurstInterval) {
     const Duration elapsed = std::min(now - std::exchange(burst_time_, now), 2 * kBurstInterval);
@@ -47,7 +52,9 @@ MonotonicTime BackfillSender::poll(MonotonicTime now) {
 bool BackfillSender::start_transfer(MonotonicTime now) {
   if (!spool_.is_loading() && now - save_time_ >= kMaxSaveInterval && now - transfer_end_time_ < kProbeInterval)
     return false;
-  const std::optional<Block> block = spool_.take_due_block(now, now + kRetryDelay);
+  // On a long route, the report that a block is saved may still be on its way.
+  const Duration report_delay = kReportDelayPerRoundTrip * uplink_.gateway_client.get_route().base_round_trip;
+  const std::optional<Block> block = spool_.take_due_block(now - report_delay, now + kRetryDelay);
   if (!block) return false;
   const std::size_t media_size = block->media.size();
   const CodingPlan plan = uplink_.redundancy.make_plan(media_size, false);
@@ -67,6 +74,7 @@ bool BackfillSender::send_symbols(MonotonicTime now, Transfer& transfer) {
   const double symbol_count = budget_bytes_ / static_cast<double>(transfer.outgoing.get_plan().symbol_size);
   transfer.outgoing.send_due_symbols(now, false, uplink_.make_sink(now, transfer.gateway, packet_class, sent_bytes_),
                                      static_cast<std::size_t>(std::ceil(symbol_count)));
+  symbol_time_ = now;
   budget_bytes_ -= static_cast<double>(sent_bytes_ - previous_bytes);
   return transfer.outgoing.is_finished();
 }

@@ -36,6 +36,7 @@ class BackfillSender {
   // A token bucket. A symbol may overdraw it.
   double budget_bytes_ = 0;
   MonotonicTime burst_time_ = kDistantPast;
+  MonotonicTime symbol_time_ = kDistantPast;
   MonotonicTime save_time_ = kDistantPast;
   MonotonicTime transfer_end_time_ = kDistantPast;
   std::uint8_t attempt_ = 0;

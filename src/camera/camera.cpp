@@ -137,6 +137,7 @@ class Camera final : public Node {
   }
 
   [[nodiscard]] double measure_main_bytes_per_second() const {
+    if (main_stream_.capture.find_pause_cause(poll_time_)) return 0;
     return main_stream_.capture.get_bytes_per_second() * main_stream_.sender.get_send_ratio();
   }
 
@@ -153,6 +154,7 @@ class Camera final : public Node {
                                     .backfill_delay = to_delay(route.shortage.backfill),
                                     .cpu_delay = route.cpu_delay,
                                     .total_delay = route.price,
+                                    .base_round_trip = route.base_round_trip,
                                     .own_delay = confirmation_delay - route.base_round_trip,
                                     .watcher_count = client.get_watcher_count(now),
                                     .main_bytes_per_second = measure_main_bytes_per_second(),

@@ -21,11 +21,14 @@ constexpr Duration kMaxConfirmationWait = 1300ms;
 constexpr Duration kMaxRecoveryWait = kLiveDeadline + kBlockDuration;
 
 // The turns that would end first bid least, so that a sudden overload makes those late, and not all.
-constexpr Duration kTurnBidRange = 450ms;
-constexpr Duration kFreezeBidRange = 850ms;
+constexpr Duration kTurnBidRange = 700ms;
+// Video that prevents a long freeze bids the second value more, and still less than any watched camera.
+constexpr Duration kPrefixBidRange = 400ms;
+constexpr Duration kFreezeBidRange = 900ms;
 // The most watched cameras pass any queue that a packet can survive.
 constexpr Duration kMinWatchedBid = 1300ms;
 constexpr Duration kWatchedBidRange = 2750ms;
+static_assert(kPrefixBidRange + kFreezeBidRange <= kMinWatchedBid);
 static_assert(kMinWatchedBid + kWatchedBidRange <= Bid::max());
 // A refresh keyframe bids this plus half its picture's age, so that the stalest picture is replaced first.
 constexpr Duration kMinRefreshBid = kLiveDeadline;
@@ -97,7 +100,8 @@ std::optional<SendJob> SendScheduler::admit_main_frame(MonotonicTime now, Monoto
                                                        bool is_keyframe) {
   const double share = conditions_.main_share;
   const SendJob job = make_main_job(capture_time);
-  const bool is_overloaded = share < 1 || conditions_.queue_delay > kFreezeBidRange;
+  const bool lacks_cpu = conditions_.cpu_delay > kFreeCpuDelay;
+  const bool is_overloaded = share < 1 || lacks_cpu || conditions_.queue_delay > kFreezeBidRange;
   if (is_keyframe) {
     turn_share_ = 1 - credit_;
     is_shedding_ =
@@ -106,7 +110,7 @@ std::optional<SendJob> SendScheduler::admit_main_frame(MonotonicTime now, Monoto
   }
   // Without link retries, a confirmation is too often lost.
   const bool is_late =
-      has_reliable_feedback_ && is_overloaded && is_congested() && !is_keyframe &&
+      has_reliable_feedback_ && is_overloaded && (is_congested() || lacks_cpu) && !is_keyframe &&
       conditions_.confirmation_wait > (job.prevents_long_freeze() ? kMaxRecoveryWait : kMaxConfirmationWait);
   is_shedding_ = is_shedding_ || is_late || mean_share_ < compute_required_share(capture_time);
   const std::optional<SendJob> refresh_job = is_keyframe ? admit_refresh_keyframe(now, capture_time) : std::nullopt;
@@ -146,7 +150,7 @@ PacketClass SendScheduler::classify_job(const SendJob& job) const {
     bid = kMinWatchedBid +
           from_seconds(std::pow(1 - 1.0 / conditions_.watcher_count, 1.5) * to_seconds(kWatchedBidRange));
   } else {
-    bid = from_seconds((1 - turn_share_) * to_seconds(kTurnBidRange)) +
+    bid = from_seconds((1 - turn_share_) * to_seconds(takes_turns() ? kTurnBidRange : kPrefixBidRange)) +
           (job.prevents_long_freeze() ? kFreezeBidRange : 0us);
   }
   return {.priority = job.is_essential ? Priority::kEssential : main_priority,

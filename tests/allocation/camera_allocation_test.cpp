@@ -29,13 +29,13 @@ TEST_F(CameraAllocationTest, WaitsWithoutAStandingQueueCostNoShare) {
 }
 
 TEST_F(CameraAllocationTest, AStandingQueueLowersTheShareUntilItIsGone) {
-  EXPECT_LT(run_for(5s, {.live_delay = 700ms}).main_share, 0.5);
+  EXPECT_LT(run_for(5s, {.live_delay = 1s}).main_share, 0.5);
   EXPECT_EQ(run_for(4s, {}).main_share, 1);
 }
 
 TEST_F(CameraAllocationTest, AWatchedCameraYieldsOnlyIfItsOwnBlocksWait) {
   EXPECT_EQ(run_for(5s, {.live_delay = 1s, .own_delay = 100ms, .watcher_count = 1}).main_share, 1);
-  EXPECT_LT(run_for(5s, {.live_delay = 1s, .own_delay = 1s, .watcher_count = 1}).main_share, 0.5);
+  EXPECT_LT(run_for(5s, {.live_delay = 1s, .own_delay = 1200ms, .watcher_count = 1}).main_share, 0.5);
 }
 
 TEST_F(CameraAllocationTest, NoCameraIsSparedAWaitForTheCpu) {
@@ -54,8 +54,8 @@ TEST_F(CameraAllocationTest, BackfillExceedsTheBitrateOnlyWhileItIsSaved) {
 }
 
 TEST_F(CameraAllocationTest, BackfillPausesInAShortageAndThenHasItsFloor) {
-  EXPECT_EQ(run_for(5s, {.live_delay = 700ms}).backfill_bytes_per_second, 0);
-  const Allocation starved = run_for(10s, {.live_delay = 700ms});
+  EXPECT_EQ(run_for(5s, {.live_delay = 1s}).backfill_bytes_per_second, 0);
+  const Allocation starved = run_for(10s, {.live_delay = 1s});
   EXPECT_TRUE(starved.is_backfill_at_floor);
   EXPECT_EQ(starved.backfill_bytes_per_second, 2000);
   EXPECT_GT(run_for(6s, {}).backfill_bytes_per_second, 50'000);

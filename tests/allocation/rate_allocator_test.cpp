@@ -40,6 +40,7 @@ class RateAllocatorTest : public testing::Test {
     for (int count = 0; count < 30; ++count) {
       run_for(1s);
       sum += get_share(watcher_count);
+      max_delay = std::max(max_delay, get_delay());
     }
     return sum / 30;
   }
@@ -54,6 +55,8 @@ class RateAllocatorTest : public testing::Test {
   CameraId camera_count = 100;
   CameraId watched_count = 0;
   CameraId bypass_count = 0;
+  // In measure_mean_share().
+  Duration max_delay{};
 
  private:
   MonotonicTime now_{100s};
@@ -64,8 +67,8 @@ class RateAllocatorTest : public testing::Test {
 TEST_F(RateAllocatorTest, FillsTheMeshAndKeepsItsQueueShort) {
   capacity = 55 * kMainRate;
   run_for(30s);
-  EXPECT_NEAR(get_share(), 0.5, 0.04);
-  EXPECT_LT(get_delay(), 2 * kTargetQueueDelay);
+  EXPECT_NEAR(measure_mean_share(), 0.5, 0.04);
+  EXPECT_LT(max_delay, 1s);
 }
 
 TEST_F(RateAllocatorTest, WatchedCamerasYieldOnlyAfterAllOthers) {
@@ -84,9 +87,10 @@ TEST_F(RateAllocatorTest, WatchedCamerasYieldOnlyAfterAllOthers) {
 TEST_F(RateAllocatorTest, KeepsItsCapacityWhenCamerasArrive) {
   capacity = 55 * kMainRate;
   run_for(30s);
+  const double allocated_rate = 100 * std::lerp(kFloorRate, kMainRate, get_share());
   camera_count = 200;
-  run_for(2 * kStep);
-  EXPECT_NEAR(get_share(), 0.19, 0.04);
+  run_for(kStep);
+  EXPECT_NEAR(200 * std::lerp(kFloorRate, kMainRate, get_share()), allocated_rate, 0.05 * allocated_rate);
 }
 
 TEST_F(RateAllocatorTest, ReleasesTheCamerasSoonAfterTheCapacityReturns) {

@@ -1,6 +1,5 @@
 // Conditions under which spooled footage must still reach the archive.
 #include "scenarios/scenario_run.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -55,8 +54,8 @@ TEST(Backfill, ReturnsToItsFullRateAfterALongOverload) {
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
 }
 
-// After a 4 s overload the route carries all live video again, but its price stays above the limit for backfill.
-TEST(Backfill, StallsOnARouteThatLiveVideoNearlyFills) {
+// After a 4 s overload the route carries all live video again, and has hardly any airtime to spare.
+TEST(Backfill, ContinuesOnARouteThatLiveVideoNearlyFills) {
   const TemporaryDirectory directory;
   const std::string text = kSmallValley + make_event("throttle", "all_relays", 0, "factor = 0.5\nduration_s = 4");
   const std::vector<std::string> overrides = {"topology.camera_count=24",
@@ -70,7 +69,7 @@ TEST(Backfill, StallsOnARouteThatLiveVideoNearlyFills) {
   ASSERT_GT(report.at("shed_ratio").get<double>(), 0.01);
   // Rules out the other cause of `never_saved`, a run that saves nothing.
   ASSERT_GT(report.at("saved_ratio").get<double>(), 0.8);
-  EXPECT_KNOWN_BUG(314, report.at("violations").at("never_saved").get<int>() == 0);
+  EXPECT_EQ(report.at("violations").at("never_saved").get<int>(), 0);
 }
 
 TEST(Backfill, SavesAnOutageWithoutLinkRetries) {

@@ -370,10 +370,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   }
 
   void update_demand(MonotonicTime now, CameraId id, const Camera& camera, const StatusMessage& status) {
-    const bool has_source = status.pause_cause.value_or(GapCause::kCongestion) == GapCause::kCongestion;
     if (!status.is_primary) return allocator_.remove_camera(id);
-    RateDemand demand = status.demand;
-    if (!has_source) demand.main_bytes_per_second = demand.floor_bytes_per_second;
+    const RateDemand& demand = status.demand;
     const bool has_backlog =
         static_cast<double>(status.unsaved_bytes) > to_seconds(kMaxLiveSaveDelay) * demand.main_bytes_per_second;
     allocator_.set_camera(now, id, {demand, std::min(camera.watcher_count, kMaxWatcherCount), has_backlog});
