@@ -14,6 +14,7 @@ constexpr double kMinSubscriberShare = 0.15;
 constexpr double kUsedShare = 0.97;
 // A link that carries less of its measured capacity is not the bottleneck.
 constexpr double kMinCapacityShare = 0.7;
+constexpr double kMaxLiveShare = 0.6;
 constexpr double kMeanWeight = 0.2;
 // Of the live video's rate: what copies that queue must get at least, and what is reserved for them.
 constexpr double kMinProgressFactor = 1.05;
@@ -22,8 +23,8 @@ constexpr double kDrainFactor = 1.2;
 constexpr Duration kMaxSubscriberDelay = 200ms;
 constexpr Duration kArchiveLimitDuration = 3s;
 constexpr double kBacklogFactor = 1.3;
-// The capacity grows by this share, times the intervals since the last episode: 7% after 3 s, and twofold after 10 s.
-constexpr double kProbeAcceleration = 0.0006;
+// The capacity grows by this share, times the intervals since the last episode: 7% after 2 s, and twofold after 6 s.
+constexpr double kProbeAcceleration = 0.0015;
 // By then, what the subscribers had in flight has left the link.
 constexpr int kMaxTrialIntervalCount = 8;
 constexpr Duration kMaxBurst = 50ms;
@@ -63,6 +64,9 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
     return continue_episode(now, archive_rate, subscriber_rate);
   episode_ = {};
   if (!capacity_) return;
+  // The copies no longer queue, so a limit that leaves so little may be out of date. If not, the next episode restores
+  // it.
+  if (!is_delayed && mean_live_rate_ > kMaxLiveShare * *capacity_) return remove_limit("the wired link has room");
   *capacity_ *= 1 + kProbeAcceleration * ++calm_interval_count_;
   limit_ = std::max(kUsedShare * *capacity_ - reserved_rate, kMinSubscriberShare * *capacity_);
   // Subscribers that have dropped video send little until their next keyframes.
