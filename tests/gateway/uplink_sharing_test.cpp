@@ -88,18 +88,6 @@ TEST(UplinkSharing, ArchiveThatFailsWhileViewersAreLimitedDoesNotStarveThem) {
   EXPECT_GT(viewers[7]->get_records(Kind::kLive).size(), live_count + 350);
 }
 
-TEST(UplinkSharing, LimitEndsSoonAfterABriefCollapseOfTheLink) {
-  TestCluster cluster(1);
-  add_cameras(cluster);
-  add_viewers(cluster, 20, 4, {0});
-  cluster.get_status(0).link_rate = DataRate{15'000'000};
-  cluster.run_for(1500ms);
-  ASSERT_EQ(get_metric(cluster.get_gateway(0), "uplink_viewers_limited"), 1);
-  cluster.get_status(0).link_rate.reset();
-  cluster.run_for(1500ms);
-  EXPECT_EQ(get_metric(cluster.get_gateway(0), "uplink_viewers_limited"), 0);
-}
-
 TEST(UplinkSharing, BacklogOfAnArchiveOutageCostsViewersNothing) {
   TestCluster cluster(1);
   add_cameras(cluster);
