@@ -11,7 +11,7 @@ findings of independent tests.
 | Coding | [The fountain code](fountain-code.md), [redundancy](redundancy.md), [block length](block-length.md), [the loss sweep](loss-sweep.md) |
 | Cameras | [Ingest](ingest.md), [dates](dates.md), [steering](steering.md) |
 | Gateways and viewers | [Serving viewers](gateway.md), [slow connections](slow-connections.md), [the HTTP server](http.md), [a crowd](gateway-overload.md), [ten times the region](wired-scale.md), [the console](console.md) |
-| Archive | [Quorum, repair and retention](archive.md), [holds and placement](archive-holds.md) |
+| Archive | [Quorum, repair and retention](archive.md), [holds and placement](archive-holds.md), [hard disks](hard-disks.md) |
 | Operation | [Deployment](deployment.md), [the control channel](control-channel.md), [terrain](terrain.md), [the process runtime](runtime.md), [late wake-ups](late-wakeups.md) |
 | Test bed | [The simulator](simulator.md), [a strict radio model](strict-testbed.md), [real radios](real-radios.md), [the capacity limit](capacity-limit.md), [the checker](history-checker.md), [fault testing](fault-testing.md) |
 | Reviews | [The audit](audit.md), [the design](design-review.md), [relaxed tests](test-waivers.md), [a test under load](substream-test-under-load.md) |

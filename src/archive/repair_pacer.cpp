@@ -11,7 +11,7 @@ constexpr Duration kUpdateInterval = 100ms;
 // The first exceeds the jitter of a link that live blocks nearly fill: with 20 ms, repair used half of what they left.
 // A node with footage disks has a fast link and repairs for days, during which blocks should be saved within 50 ms.
 constexpr Duration kTargetLag = 60ms;
-constexpr Duration kFootageDiskTargetLag = 35ms;
+constexpr Duration kFootageDiskTargetLag = 24ms;
 // One stall of the disk must not undo the integral.
 constexpr Duration kMaxLag = 250ms;
 // The gains are per second, and per second squared, in units of the node's whole input rate. They give a damping
