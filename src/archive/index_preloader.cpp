@@ -9,8 +9,8 @@ IndexPreloader::IndexPreloader(DiskSet& disks, const std::string& index_path)
 
 void IndexPreloader::poll() {
   constexpr std::size_t kStepBytes = std::size_t{16} << 20;
-  // Small enough that a commit hardly waits behind one.
-  constexpr std::size_t kReadBytes = std::size_t{1} << 20;
+  // Small enough that a commit, or a query that misses the cache, hardly waits behind one.
+  constexpr std::size_t kReadBytes = std::size_t{128} << 10;
   while (!is_finished_ && (!step_ || step_->is_done)) {
     // SQLite reports any error itself.
     is_finished_ = step_ && (step_->error || !step_->get_result());
