@@ -52,10 +52,11 @@ def generate_archive(options: Any) -> None:
     subprocess.run([options.tools / "archive_bench", "generate-virtual", f"--directory={options.directory}",
                     f"--video={video_path}", f"--days={options.days}", *["--disks"] * options.has_disks],
                    check=True)
-    for index in range(3):
+    for index in range(2):
         (options.directory / f"archive-{index}").mkdir()
-        (shutil.copytree if index < 2 else shutil.move)(options.directory / "template",
-                                                        options.directory / f"archive-{index}" / "data")
+        shutil.copytree(options.directory / "template", options.directory / f"archive-{index}" / "data")
+    (options.directory / "archive-2").mkdir()
+    shutil.move(options.directory / "template", options.directory / "archive-2" / "data")
 
 
 class Experiment:
@@ -165,8 +166,14 @@ class Experiment:
                 f"main thread in reads {rates[0]['main_read_s']:.0%}")
         for node in self.nodes:
             node.set_fields(is_index_cached=0, cache_generation=time.time())
-        self.measure_action("timeline of 30 days, index not in the page cache",
-                            lambda: (self.download_all([(random.randrange(4, 400), timeline)], 1), time.sleep(3))[0])
+
+        def read_cold_timeline() -> str:
+            result = self.download_all([(random.randrange(4, 400), timeline)], 1)
+            # The delayed blocks are reported later.
+            time.sleep(3)
+            return result
+
+        self.measure_action("timeline of 30 days, index not in the page cache", read_cold_timeline)
         for node in self.nodes:
             node.set_fields(is_index_cached=1)
 
