@@ -1,6 +1,7 @@
 // The whole system behind narrow wired links.
 #include "scenarios/scenario_run.h"
 #include "support/known_bug.h"
+#include "testbed/simulator/campaign.h"
 
 namespace ridgeline {
 namespace {
@@ -16,6 +17,12 @@ TEST(NarrowUplinks, OneCarriesAllCamerasToTheViewerGatewaysAndTheArchive) {
                         {"topology.viewer_gateway_count=2"});
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.9);
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
+// A gateway's link collapses for 2 s, and the archive loses power just before it recovers.
+TEST(NarrowUplinks, LimitOfTheViewersEndsWithABriefCollapse) {
+  const TemporaryDirectory directory;
+  EXPECT_EQ(run_campaign_scenario(generate_campaign_scenario(710105), directory.get_path()), std::nullopt);
 }
 
 TEST(NarrowUplinks, BacklogOfAWiredOutageDelaysLiveVideo) {
