@@ -20,6 +20,7 @@ quarter of the cameras, viewers and link rates. Tuning used seed 35 on them, and
 | Small, seeds 72, 81, 82 | 1; 1; **0.953** | 1; 1; **0.867** | 1 | 57; 49; 83 | 0 |
 | `gigabit_uplinks`: target | 0.99 | 0.98 | 0.9999 | 100 | 0 |
 | Its own seed, before and after rate allocation | 1; 1 | 1; 1 | 0.9999; 1.0000 | 18; 16 | **4; 1** `never_saved` |
+| Seed 92, last | 0.9999 | 1 | 1 | 16 | 0 |
 | Small, seeds 73, 83, 84 | 1 | 1 | 1 | 43; 52; 37 | 0 |
 | Small, with viewer gateways and a link for two thirds of one gateway's cameras; three seeds | 0.94–0.95 | 0.90–0.91 | 1 | 2,400–2,700 | 0 |
 
