@@ -117,7 +117,8 @@ Airtime Router::find_reference_airtime(const NeighborList& neighbors) const {
     shortest = std::min(shortest, neighbor->sender.get_model().get_frame_airtime());
     longest = std::max(longest, neighbor->sender.get_model().get_frame_airtime());
   }
-  if (!max_rate_ || shortest > longest) return shortest;
+  if (shortest > longest) return kDefaultFrameAirtime;
+  if (!max_rate_) return shortest;
   return std::max(compute_transmission_time(kMaxFrameAirtimeBytes, *max_rate_),
                   shortest * shortest.count() / longest.count());
 }

@@ -94,6 +94,29 @@ TEST_F(RouteRecoveryTest, ACameraReroutesAroundARing) {
   expect_recovery();
 }
 
+TEST_F(RouteRecoveryTest, ALongerBranchTakesWhatTheShortestCannotCarryWithoutMoreBeacons) {
+  add_ring(8);
+  add_camera(kCamera, get_relay_id(2));
+  // It carries 740 of the camera's 1,000 packets per second.
+  const NodeId slow_relay = get_relay_id(1);
+  boot_node(slow_relay, {.position = positions.at(slow_relay), .max_rate = DataRate{8'000'000}});
+  const auto count_beacons = [&](const std::function<void()>& before_step) {
+    run_for(10s, before_step);
+    stations.at(kGateway).deliveries.clear();
+    const double previous_count = get_metric(slow_relay, "beacons_sent_total");
+    run_for(10s, before_step);
+    return get_metric(slow_relay, "beacons_sent_total") - previous_count;
+  };
+  const double idle_beacon_count = count_beacons([] {});
+  EXPECT_LE(count_beacons([&] { send_packet({}); }), idle_beacon_count + 2);
+  const std::vector<Delivery> deliveries = list_deliveries(PacketKind::kVideo);
+  EXPECT_GT(deliveries.size(), 9700U);
+  // The long way around the ring has eight hops, so no packet has looped.
+  EXPECT_EQ(std::ranges::max(deliveries, {}, [](const Delivery& delivery) { return delivery.header.hop_count; })
+                .header.hop_count,
+            8);
+}
+
 TEST_F(RouteRecoveryTest, AGatewayThatRestartsWithItsNeighborOutbidsTheMesh) {
   add_ring(7);
   add_camera(kCamera, get_relay_id(2));
