@@ -33,8 +33,10 @@ static_assert(kMinWatchedBid + kWatchedBidRange <= Bid::max());
 // A refresh keyframe bids this plus half its picture's age, so that the stalest picture is replaced first.
 constexpr Duration kMinRefreshBid = kLiveDeadline;
 
-// Below this standing delay, a failure rather than a queue explains a missing block.
+// Below this delay, a failure rather than a queue explains a missing block.
 constexpr Duration kCongestedDelay = 100ms;
+// More than the fades of a long route add up to.
+constexpr Duration kStalledPrice = 500ms;
 // Busy relays drop video that has waited this long.
 constexpr Duration kMinExpiryPrice = 1500ms;
 // Leaves time for the previous refresh keyframe's confirmation.
@@ -101,7 +103,9 @@ std::optional<SendJob> SendScheduler::admit_main_frame(MonotonicTime now, Monoto
   const double share = conditions_.main_share;
   const SendJob job = make_main_job(capture_time);
   const bool lacks_cpu = conditions_.cpu_delay > kFreeCpuDelay;
-  const bool is_overloaded = share < 1 || lacks_cpu || conditions_.queue_delay > kFreezeBidRange;
+  // A relay that is hardly served has no standing queue. Without link retries, video is meant to wait out long fades.
+  const bool is_stalled = has_reliable_feedback_ && conditions_.price > kStalledPrice;
+  const bool is_overloaded = share < 1 || lacks_cpu || is_stalled || conditions_.queue_delay > kFreezeBidRange;
   if (is_keyframe) {
     turn_share_ = 1 - credit_;
     is_shedding_ =
@@ -165,7 +169,8 @@ BurstPolicy SendScheduler::get_burst_policy() const {
 
 // Without a substream, the refresh keyframes need the CPU time that late blocks and their repairs would take.
 bool SendScheduler::is_congested() const {
-  return conditions_.queue_delay > kCongestedDelay || (conditions_.cpu_delay > kFreeCpuDelay && !has_substream());
+  return std::max(conditions_.queue_delay, has_reliable_feedback_ ? conditions_.price : 0us) > kCongestedDelay ||
+         (conditions_.cpu_delay > kFreeCpuDelay && !has_substream());
 }
 
 bool SendScheduler::may_expire_video() const { return conditions_.price >= kMinExpiryPrice; }
