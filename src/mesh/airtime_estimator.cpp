@@ -16,8 +16,8 @@ constexpr std::size_t kSampleBytes = 16'000;
 // Waits for the channel within an aggregate only lengthen samples, so those above this multiple of the lower quartile
 // do not count.
 constexpr double kMaxSampleRatio = 1.4;
-// Two spacings in a row that differ from the estimate by this factor show a new rate.
-constexpr int kOutlierFactor = 4;
+// Two spacings in a row that differ from the estimate by this factor show a new rate. One retry of the radio does not.
+constexpr double kOutlierFactor = 2.5;
 // About 1 Gbit/s. Data seems even faster where the kernel gives an aggregate one timestamp.
 constexpr Airtime kMinFrameAirtime = 10us;
 

@@ -20,7 +20,7 @@ constexpr Duration kSignificantWait = 5ms;
 constexpr Duration kMaxMeasurementAge = 2s;
 constexpr std::size_t kUnmeasuredFrameCount = 4;
 // Only frames correct the model, so it lets one leave at least this often.
-constexpr Duration kMaxFrameAirtime = 100ms;
+constexpr Duration kMaxFrameAirtime = 150ms;
 
 // Channel access for a node's own frames takes at most the inverse of this share of its radio's idle time.
 constexpr double kInverseAccessShare = 2.5;
@@ -38,6 +38,8 @@ constexpr int kInverseReserveDecay = 100;
 // window bounds its queue.
 constexpr Duration kWindowExcess = 15ms;
 constexpr int kWindowExcessFrameCount = 11;
+// The node's acks wait in the same queue, and their links would fall silent behind more.
+constexpr Duration kMaxWindowExcess = 90ms;
 constexpr int kWindowSampleCount = 4;
 constexpr int kMinWindowFrameCount = 4;
 // Below this reception rate, fades explain missing acks, and only frames that are sent blindly use the gaps between
@@ -169,8 +171,9 @@ void ChannelScheduler::add_delay_sample(const Reservation& reservation, const De
   ambient_delay_.add_sample(wait, reservation.is_unloaded);
   round_trip_ = sample.round_trip;
   // A radio that retries stalls in every fade, and sending less would not shorten that.
-  const Duration excess = std::max(std::chrono::ceil<Duration>((1 + meter_.get_retry_weight()) * kWindowExcess),
-                                   std::chrono::ceil<Duration>(kWindowExcessFrameCount * frame_airtime_));
+  const Duration excess =
+      std::max(std::chrono::ceil<Duration>((1 + meter_.get_retry_weight()) * kWindowExcess),
+               std::min(std::chrono::ceil<Duration>(kWindowExcessFrameCount * frame_airtime_), kMaxWindowExcess));
   const Duration window =
       (has_short_queue() ? 2 * kShortQueueBacklog : excess) + sample.round_trip - sample.excess_delay - 2 * wait;
   base_window_ += (std::max(window, -kMaxStallDuration / 2) - base_window_) / kWindowSampleCount;

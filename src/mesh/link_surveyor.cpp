@@ -11,7 +11,7 @@ constexpr Duration kMaxLifetime = 10s;
 constexpr double kRateChangeRatio = 1.45;
 constexpr Duration kMinLifetime = 1s;
 // What slows one link by this factor at once is assumed to have slowed the radio's other links as much.
-constexpr int kAbruptSlowdownFactor = 4;
+constexpr double kAbruptSlowdownFactor = 2.5;
 // A smaller rise may only correct a measurement of frames that jitter had bunched.
 constexpr Duration kMinAbruptSlowdown = 1ms;
 // A shaper passes a short burst at any speed, so a rate doubles no faster than this.
