@@ -13,7 +13,7 @@ Found by a model that tested steering against mock cameras. No physical camera w
   would blind every camera that nobody steers. A test move at boot would turn the camera away from a fire.
 - **Cost.** A second push against a limit inside ONVIF's range looks like a frozen sensor, so the pose is withheld until the camera moves back.
 - **Open.** Before any motion that the node sees, a constant cannot be told from a camera at rest. A command that timed out counts as
-  not applied. A preset is checked only while the pan sensor has never responded.
+  not applied. A preset is checked only while the pan sensor has never responded, and [a probe](preset-at-rest-withholds-the-pose.md) then tests it.
 - **Tests.** `PtzDriverTest.AConstantPosition*`, `AnAxisThatFreezes*`, `CommandsThatNeedNotChangeThePositionKeepThePose`,
   `SteeringMeshTest.AStalePosition*` and `OnvifDeviceTest.GivesNoPosition*`.
 

@@ -50,10 +50,8 @@ void PositionVerifier::add_sample(MonotonicTime now, const PtzResult& status) {
 void PositionVerifier::add_motion(MonotonicTime now, MonotonicTime start_time, const PtzOperation& operation) {
   if (!position_) return;
   integrate_travel(now);
-  // The camera may be at the preset already, so only a sensor that has never responded is suspect.
-  if (Axis& pan = axes_.front(); operation.action == PtzAction::kGoToPreset && pan.change_time == kDistantPast) {
-    pan.stale_end_time = kNever;
-  }
+  // The camera may be at the preset already, so only a sensor that has never responded is suspect. PanProbe tests it.
+  if (operation.action == PtzAction::kGoToPreset && !has_pan_changed()) axes_.front().stale_end_time = kNever;
   bool is_aim_at_position = operation.action == PtzAction::kAim;
   for (Axis& axis : axes_) {
     const double argument = operation.vector.*axis.coordinate;

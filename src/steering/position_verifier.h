@@ -28,6 +28,7 @@ class PositionVerifier {
   void add_motion(MonotonicTime now, MonotonicTime start_time, const PtzOperation& operation);
 
   [[nodiscard]] bool is_stale(MonotonicTime now) const;
+  [[nodiscard]] bool has_pan_changed() const { return axes_.front().change_time != kDistantPast; }
   // For the node's next boot.
   [[nodiscard]] StalePosition get_stale_position(MonotonicTime now) const;
   void restore_stale_position(const StalePosition& stale);

@@ -45,7 +45,7 @@ void add_preset_page(const std::vector<std::string>& presets, std::size_t first_
 
 MonotonicTime PtzDriver::poll(MonotonicTime now) {
   for (;;) {
-    if (take_results(now) || start_next_command(now)) continue;
+    if (take_results(now) || start_next_command(now) || start_probe_operation(now)) continue;
     const bool is_busy = running_operation_ || running_stop_;
     const MonotonicTime reserved_time = expired_lookup_ ? lookup_end_time_ + kRepetitionTimeout : now;
     MonotonicTime sample_time = reserved_time;
@@ -107,6 +107,14 @@ bool PtzDriver::start_next_command(MonotonicTime now) {
   return true;
 }
 
+bool PtzDriver::start_probe_operation(MonotonicTime now) {
+  if (!queue_.empty() || finished_lookup_ || !can_start(now, PtzAction::kMove)) return false;
+  const std::optional<PtzOperation> operation =
+      probe_.take_next_operation(now, last_position_.pan, verifier_.has_pan_changed());
+  if (operation) start_operation(now, *operation);
+  return operation.has_value();
+}
+
 bool PtzDriver::can_start(MonotonicTime now, PtzAction action) const {
   if (running_stop_) return false;
   if (must_stop_alone_) return !running_operation_ && sampler_.is_idle();
@@ -118,8 +126,8 @@ bool PtzDriver::can_start(MonotonicTime now, PtzAction action) const {
 std::optional<SteeringOutcome> PtzDriver::find_early_outcome(MonotonicTime now, const SteeringCommand& command) const {
   if (command.action == PtzAction::kRequestKeyframe) return std::nullopt;
   if (now >= command.expiry_time) return SteeringOutcome::kExpired;
-  // A release ends a continuous move, but lets the camera reach an aim or a preset.
-  if (command.ends_lease && stop_time_ == kNever) return SteeringOutcome::kApplied;
+  // A release ends a continuous move, but lets the camera reach an aim or a preset, and lets a probe finish.
+  if (command.ends_lease && (stop_time_ == kNever || probe_.is_active())) return SteeringOutcome::kApplied;
   // A stop must not wait for the renewals that a slow device has yet to take.
   if (command.action == PtzAction::kMove && queue_.size() > 1 && is_motion(queue_.back().action)) {
     return SteeringOutcome::kSuperseded;
@@ -192,7 +200,7 @@ std::variant<PtzVector, std::string> PtzDriver::compute_aim_position(MonotonicTi
     if (!rest_pose) return get_position_error(now);
     if (unfinished_motion_ && unfinished_motion_->action == PtzAction::kAim) {
       rest_pose = calibration.compute_pose(unfinished_motion_->vector);
-    } else if (unfinished_motion_ && !target.bearing_deg) {
+    } else if ((unfinished_motion_ || probe_.is_active()) && !target.bearing_deg) {
       return "the camera is turning to a preset whose bearing is unknown; wait until it rests, or give bearing_deg";
     }
   }
@@ -219,6 +227,8 @@ void PtzDriver::start_operation(MonotonicTime now, PtzOperation operation, std::
   const bool is_stop = operation.action == PtzAction::kStop;
   if (is_motion(operation.action) && !is_stop) tracker_.expect_motion(now);
   if (operation.action == PtzAction::kMove) stop_time_ = now + kMoveDuration;
+  if (command && is_motion(operation.action)) probe_.cancel();
+  if (operation.action == PtzAction::kRemovePreset) probe_.cancel_for_preset(operation.preset);
   operation.has_zoom = has_zoom();
   std::optional<RunningOperation>& running = is_stop ? running_stop_ : running_operation_;
   // GCC 12 miscompiles the assignment of a braced list to a conditional expression.
@@ -254,7 +264,7 @@ void PtzDriver::finish_operation(MonotonicTime now, const RunningOperation& runn
     }
   }
   if (is_motion(running.operation.action) && !result.is_expired) finish_motion(now, running, is_applied);
-  if (!running.command) return;
+  if (!running.command) return probe_.add_result(now, running.operation.action, result);
   const SteeringCommand& command = *running.command;
   if (is_applied && needs_lookup(command.action) && running.operation.action == PtzAction::kListPresets) {
     const auto match = result.preset_tokens.find(command.preset);
@@ -289,6 +299,9 @@ void PtzDriver::finish_motion(MonotonicTime now, const RunningOperation& running
   }
   if (!is_applied) return;
   verifier_.add_motion(now, running.start_time, operation);
+  if (running.command && operation.action == kGoToPreset && position_error_.empty() && !verifier_.has_pan_changed()) {
+    probe_.schedule(now, operation.preset, now - running.start_time);
+  }
   const bool is_aim = operation.action == kAim;
   unfinished_motion_ = is_aim || operation.action == kGoToPreset ? std::optional(operation) : std::nullopt;
   tracker_.set_target(now, is_aim ? std::optional(camera_.calibration.compute_pose(operation.vector)) : std::nullopt);

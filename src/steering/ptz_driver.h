@@ -5,6 +5,7 @@
 #include <memory>
 #include <variant>
 
+#include "steering/pan_probe.h"
 #include "steering/pose_tracker.h"
 #include "steering/position_sampler.h"
 #include "steering/position_verifier.h"
@@ -61,6 +62,7 @@ class PtzDriver {
   // These return false if nothing has happened.
   bool take_results(MonotonicTime now);
   bool start_next_command(MonotonicTime now);
+  bool start_probe_operation(MonotonicTime now);
   [[nodiscard]] bool can_start(MonotonicTime now, PtzAction action) const;
   // The outcome of a command that needs no operation.
   [[nodiscard]] std::optional<SteeringOutcome> find_early_outcome(MonotonicTime now,
@@ -82,6 +84,7 @@ class PtzDriver {
   ResultHandler on_result_;
   PoseTracker tracker_;
   PositionVerifier verifier_;
+  PanProbe probe_;
   std::deque<SteeringCommand> queue_;
   PositionSampler sampler_;
   std::optional<RunningOperation> running_stop_;

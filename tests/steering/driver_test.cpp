@@ -2,6 +2,7 @@
 
 #include "steering/ptz_driver.h"
 #include "steering/recording_device.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -104,6 +105,14 @@ class PtzDriverTest : public testing::Test {
   SteeringOutcome aim_camera(const AimTarget& target) { return run_command({.action = kAim, .target = target}); }
   // To the bearing 225.
   void turn_camera_externally() { device->motors.start_operation(now, {kAim, {0.75}}); }
+  SteeringOutcome recall_home() { return await_command({.action = kGoToPreset, .preset = "Home"}); }
+  // Returns once the driver has started its test move.
+  void start_pan_probe() {
+    recall_home();
+    const MonotonicTime deadline = now + 5s;
+    while (device->motors.count_operations(kMove) == 0 && now < deadline) run_for(5ms);
+    ASSERT_EQ(device->motors.count_operations(kMove), 1);
+  }
   // The preset "Home" is then 135 degrees away.
   void leave_home() {
     aim_camera({225});
@@ -246,6 +255,108 @@ TEST_F(PtzDriverTest, AZoomSensorDoesNotVouchForThePanOfAPreset) {
   run_for(5s);
   run_command({.action = kGoToPreset, .preset = "Home"});
   expect_stale_position();
+}
+
+TEST_F(PtzDriverTest, APresetThatNeedsNoPanKeepsThePoseOfACameraThatHasNeverPanned) {
+  const std::vector<std::function<void()>> variants{
+      [] {}, [&] { device->motor_delay = 700ms; }, [&] { device->reports_start_position = true; },
+      [&] { device->jitter = 0.1 / 180; }, [&] { slow_down_device(300ms); }};
+  for (const auto& configure_device : variants) {
+    device = std::make_shared<QuirkyDevice>();
+    start_driver(kCalibration);
+    configure_device();
+    for (int repetition = 0; repetition < 2; ++repetition) {
+      EXPECT_EQ(recall_home(), kApplied);
+      run_for(3s);
+      expect_rest_at(90);
+      EXPECT_NEAR(get_true_bearing(), 90, 0.01);
+      EXPECT_EQ(device->motors.count_operations(kMove), 1);
+    }
+    EXPECT_EQ(unknown_pose_duration, 0s);
+    EXPECT_EQ(wrong_pose_duration, 0s);
+  }
+}
+
+TEST_F(PtzDriverTest, ASlowCameraRegainsItsPoseAfterAPresetThatNeedsNoPan) {
+  slow_down_device(700ms);
+  recall_home();
+  run_for(10s);
+  expect_rest_at(90);
+  EXPECT_NEAR(get_true_bearing(), 90, 0.01);
+  EXPECT_LE(unknown_pose_duration, 5s);
+  EXPECT_EQ(wrong_pose_duration, 0s);
+}
+
+TEST_F(PtzDriverTest, APresetThatPansNeedsNoProbe) {
+  device->motors.start_operation(now, {kAim, {0.5}});
+  device->motors.start_operation(now + 5s, {kSavePreset, {}, "Home"});
+  device->motors.start_operation(now, {kAim});
+  recall_home();
+  expect_rest_at(180);
+  EXPECT_EQ(device->motors.count_operations(kMove), 0);
+  EXPECT_EQ(device->motors.count_operations(kGoToPreset), 1);
+}
+
+TEST_F(PtzDriverTest, AConstantPositionIsProbedOnceAndTheCameraEndsAtThePreset) {
+  device->frozen_axes = {&PtzVector::pan, &PtzVector::tilt, &PtzVector::zoom};
+  device->frozen_position = {0.25};
+  start_driver(kCalibration);
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    recall_home();
+    wrong_pose_duration = {};
+    expect_stale_position();
+    EXPECT_EQ(wrong_pose_duration, 0s);
+    EXPECT_NEAR(get_true_bearing(), 90, 0.01);
+    EXPECT_EQ(device->motors.count_operations(kMove), 1);
+  }
+}
+
+TEST_F(PtzDriverTest, AnAimOrAStopEndsAPanProbe) {
+  for (const PtzAction action : {kAim, kStop}) {
+    device = std::make_shared<QuirkyDevice>();
+    start_driver(kCalibration);
+    start_pan_probe();
+    EXPECT_EQ(await_command({.action = action, .target = {200}}), kApplied);
+    run_for(15s);
+    EXPECT_EQ(device->motors.operations.back().action, action);
+  }
+}
+
+TEST_F(PtzDriverTest, NeitherAZoomNorAReleaseEndsAPanProbe) {
+  start_pan_probe();
+  EXPECT_EQ(aim_camera({.field_of_view_deg = 10}), kFailed);
+  EXPECT_EQ(run_command({.action = kStop, .ends_lease = true}), kApplied);
+  expect_rest_at(90);
+  EXPECT_EQ(device->motors.operations.back().action, kGoToPreset);
+}
+
+TEST_F(PtzDriverTest, APanProbeLooksUpThePresetAgainAndRetriesAFailedRequest) {
+  start_pan_probe();
+  device->preset_tokens = {{"Home", "2"}};
+  device->refuses_overlap = true;
+  device->last_end_time = now + 4s;
+  run_for(5s);
+  expect_rest_at(90);
+  EXPECT_EQ(device->motors.operations.back().preset_token, "2");
+}
+
+TEST_F(PtzDriverTest, NoPanProbeStartsAfterThePresetIsRemovedOrTheNodeWasPaused) {
+  recall_home();
+  await_command({.action = kRemovePreset, .preset = "Home"});
+  run_for(5s);
+  recall_home();
+  now += 1min;
+  run_for(5s);
+  EXPECT_EQ(device->motors.count_operations(kMove), 0);
+}
+
+TEST_F(PtzDriverTest, ARecallThatIsInterruptedBeforeThePanProbeKeepsThePose) {
+  recall_home();
+  move_camera({0, 0, 1});
+  run_for(15s);
+  EXPECT_KNOWN_BUG(381, driver->find_pose(now).has_value());
+  recall_home();
+  expect_rest_at(90);
 }
 
 TEST_F(PtzDriverTest, AnAxisThatFreezesGivesNoPoseUntilItChangesAgain) {

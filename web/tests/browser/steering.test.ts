@@ -128,8 +128,6 @@ describe("steering", () => {
     const page = await openControls(test, 1);
     const name = "<b>Fork & ridge";
     page.on("dialog", (dialog) => void dialog.accept(name));
-    // A preset gives no pose until the camera's pan has proved to have a sensor.
-    await getButton(page, "Pan right").click({ delay: 300 });
     await getButton(page, "Zoom in").click({ delay: 600 });
     const saved = await waitForPose(1, "the camera has zoomed", (pose) => pose.field_of_view_deg < 70);
     await getButton(page, "Save preset…").click();
