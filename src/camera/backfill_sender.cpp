@@ -53,7 +53,8 @@ bool BackfillSender::start_transfer(MonotonicTime now) {
   if (!spool_.is_loading() && now - save_time_ >= kMaxSaveInterval && now - transfer_end_time_ < kProbeInterval)
     return false;
   // On a long route, the report that a block is saved may still be on its way.
-  const Duration report_delay = kReportDelayPerRoundTrip * uplink_.gateway_client.get_route().base_round_trip;
+  const Duration report_delay =
+      std::min(kReportDelayPerRoundTrip * uplink_.gateway_client.get_route().base_round_trip, kLiveDeadline);
   const std::optional<Block> block = spool_.take_due_block(now - report_delay, now + kRetryDelay);
   if (!block) return false;
   const std::size_t media_size = block->media.size();

@@ -41,6 +41,7 @@ class RateAllocatorTest : public testing::Test {
       run_for(1s);
       sum += get_share(watcher_count);
       max_delay = std::max(max_delay, get_delay());
+      mean_delay += get_delay() / 30;
     }
     return sum / 30;
   }
@@ -57,6 +58,7 @@ class RateAllocatorTest : public testing::Test {
   CameraId bypass_count = 0;
   // In measure_mean_share().
   Duration max_delay{};
+  Duration mean_delay{};
 
  private:
   MonotonicTime now_{100s};
@@ -68,6 +70,7 @@ TEST_F(RateAllocatorTest, FillsTheMeshAndKeepsItsQueueShort) {
   capacity = 55 * kMainRate;
   run_for(30s);
   EXPECT_NEAR(measure_mean_share(), 0.5, 0.04);
+  EXPECT_LT(mean_delay, 2 * kTargetQueueDelay);
   EXPECT_LT(max_delay, 1s);
 }
 

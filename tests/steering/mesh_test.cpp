@@ -284,15 +284,25 @@ TEST_F(SteeringMeshTest, OnlyAGapRequestsAKeyframe) {
 
 class ShortOutageTest : public SteeringMeshTest, public testing::WithParamInterface<int> {};
 
-// The gateway decodes every block in the end, so it sees no gap. One of them has been too late for viewers.
-TEST_P(ShortOutageTest, RequestsAKeyframeInALongGop) {
-  start_cluster(kChain + make_event("isolate_radio", "camera:0", 13, fmt::format("duration_s = {}", GetParam() / 1e3)),
-                {"topology.hop_count=2", "radio.loss=[0, 0]", "video.gop_s=20", "video.bitrate_kbit_s=300",
-                 "video.synchronized_keyframes=true"});
+// The gateway decodes every block in the end, so it sees no gap. The shortest outage may make none of them late.
+TEST_P(ShortOutageTest, RequestsAKeyframeInALongGopIfABlockWasLate) {
+  const std::string text =
+      kChain + make_event("isolate_radio", "camera:0", 13, fmt::format("duration_s = {}", GetParam() / 1e3));
+  const std::vector<std::string> overrides = {"topology.hop_count=2",
+                                              "radio.loss=[0, 0]",
+                                              "video.gop_s=20",
+                                              "video.bitrate_kbit_s=300",
+                                              "video.synchronized_keyframes=true",
+                                              "video.substream_ratio=0"};
+  const TemporaryDirectory directory;
+  const auto report = run_simulation(parse_scenario(text, "scenario.toml", overrides), {directory.get_path(), 1});
+  const bool has_late_block = report.at("viewable_ratio").get<double>() < 1;
+  ASSERT_TRUE(has_late_block || GetParam() < 2000);
+  start_cluster(text, overrides);
   run_for(13s);
   const std::ptrdiff_t startup_count = device->count_operations(kRequestKeyframe);
   run_for(10s);
-  EXPECT_GT(device->count_operations(kRequestKeyframe), startup_count);
+  EXPECT_EQ(device->count_operations(kRequestKeyframe) > startup_count, has_late_block);
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, ShortOutageTest, testing::Values(1600, 2000, 2600),
