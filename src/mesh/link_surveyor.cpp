@@ -12,8 +12,8 @@ constexpr double kRateChangeRatio = 1.45;
 constexpr Duration kMinLifetime = 1s;
 // What slows one link by this factor at once is assumed to have slowed the radio's other links as much.
 constexpr double kAbruptSlowdownFactor = 2.5;
-// A smaller rise may only correct a measurement of frames that jitter had bunched.
-constexpr Duration kMinAbruptSlowdown = 1ms;
+// Links up to this airtime differ among themselves, and jitter or a busy channel can feign such a change.
+constexpr Duration kMinAbruptAirtime = 4ms;
 // A shaper passes a short burst at any speed, so a rate doubles no faster than this.
 constexpr Duration kDoublingTime = 200ms;
 // Trains take at most the inverse of this share of a radio's time, and few wake-ups.
@@ -21,7 +21,7 @@ constexpr int kInverseTrainShare = 50;
 constexpr Duration kMinTrainInterval = 50ms;
 
 bool is_abrupt_slowdown(Airtime previous_airtime, Airtime airtime) {
-  return airtime > kAbruptSlowdownFactor * previous_airtime + kMinAbruptSlowdown;
+  return airtime > kAbruptSlowdownFactor * previous_airtime && airtime > kMinAbruptAirtime;
 }
 
 // No link of `channel` is faster than the one that was measured last, until it is measured itself.
