@@ -15,6 +15,11 @@ constexpr Duration kLongSilence = 250ms;
 constexpr Duration kNeighborTimeout = 120s;
 // A radio with this access time contends for its channel, and sends each neighbor a copy of a broadcast.
 constexpr Duration kMinUnicastAccessTime = 50us;
+// A frame waits longer only for the CPU. That stands for the route's CPU delay until it has risen.
+constexpr Duration kMaxSocketWait = 7ms;
+constexpr Duration kLateReadMemory = 500ms;
+// A starved relay reports its CPU delay only now and then.
+constexpr Duration kCpuShortageMemory = 3s;
 // A node that is short of CPU time sends no train for this long.
 constexpr Duration kTrainPause = 1s;
 
@@ -77,6 +82,12 @@ void LinkLayer::record_reception(const Reception& reception) {
                                                  reception.send_time != neighbor.clock_link_time);
 }
 
+// A node that is short of CPU time spaces its frames itself. Taken for airtime, that would slow it further.
+bool LinkLayer::is_spacing_from_cpu(MonotonicTime now, const Neighbor& neighbor, Airtime frame_airtime) const {
+  return (now - late_read_time_ < kLateReadMemory || node_state_.is_short_of_cpu_time()) &&
+         frame_airtime > neighbor.sender.get_model().get_frame_airtime();
+}
+
 void LinkLayer::remove_departed_neighbors(MonotonicTime now) {
   const auto is_gone = [&](const auto& neighbor) {
     return !neighbor->is_active && now - neighbor->last_heard_time > kNeighborTimeout;
@@ -118,6 +129,7 @@ bool LinkLayer::handle_frame(MonotonicTime now, MonotonicTime arrival_time, Byte
   if (!neighbor) neighbor = add_neighbor(frame->sender);
   if (!neighbor) return true;
   neighbor->last_heard_time = now;
+  if (now - arrival_time > kMaxSocketWait) late_read_time_ = now;
 
   // Unsigned, because the difference between the times of two boots can be any value.
   const bool is_recent =
@@ -198,7 +210,8 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
   const bool was_up = neighbor.sender.is_up();
   const std::uint32_t penalty_m = neighbor.get_penalty_m();
   neighbor.sender.handle_ack(timing, frame);
-  if (frame.frame_airtime > 0ns) surveyor_.record_report(reception.now, neighbor, frame.frame_airtime, neighbors_);
+  if (frame.frame_airtime > 0ns && !is_spacing_from_cpu(reception.now, neighbor, frame.frame_airtime))
+    surveyor_.record_report(reception.now, neighbor, frame.frame_airtime, neighbors_);
   if (!was_up) {
     // The neighbor may have moved to another radio, and the link's rate may have changed.
     neighbor.channel = &get_channel(radio_.get_radio_index(neighbor.id));
@@ -254,7 +267,8 @@ bool LinkLayer::store_advertisement(const Reception& reception, const Advertisem
 
 void LinkLayer::begin_batch(MonotonicTime now, Duration price, Duration cpu_delay) {
   node_state_.price = price;
-  node_state_.cpu_delay = cpu_delay;
+  const double decay = 1 / (1 + to_seconds(now - std::exchange(batch_time_, now)) / to_seconds(kCpuShortageMemory));
+  node_state_.cpu_delay = std::max(cpu_delay, std::chrono::floor<Duration>(decay * node_state_.cpu_delay));
   for (const auto& channel : channels_) channel->begin_batch(now);
   for (Neighbor* const neighbor : active_neighbors_) {
     if (!neighbor->channel->is_open()) continue;
@@ -295,7 +309,8 @@ void LinkLayer::send_ack(MonotonicTime now, Neighbor& neighbor) {
   AckFrame ack = neighbor.receiver.take_ack(now, listener_.make_advertisement(now, &neighbor));
   ++counters_.acks;
   send_control_frame(now, neighbor, ack);
-  if (ack.frame_airtime > 0ns) surveyor_.record_measurement(now, neighbor, ack.frame_airtime, neighbors_);
+  if (ack.frame_airtime > 0ns && !is_spacing_from_cpu(now, neighbor, ack.frame_airtime))
+    surveyor_.record_measurement(now, neighbor, ack.frame_airtime, neighbors_);
   const Neighbor* via = needs_copy ? find_neighbor(*neighbor.common_neighbor) : nullptr;
   if (needs_copy && (!via || !via->is_responsive())) via = draw_common_neighbor(neighbor);
   if (!via) return;
@@ -396,7 +411,7 @@ void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
   // A last hop has no equal, and any link should not go down for lack of probes.
   const bool is_long_silence = sender.get_silence(now) > kLongSilence;
   const bool needs_link = neighbor.id.role == Role::kGateway || is_long_silence;
-  if (needs_link) sender.await_link();
+  if (needs_link && !node_state_.is_short_of_cpu_time()) sender.await_link();
   ProbeFrame probe{sender.make_probe_request(), position_};
   // On any other link, an answer does not matter once every packet has been resent.
   const std::size_t frame_count = needs_link ? sender.get_unacked_count() : sender.get_in_flight_count();

@@ -98,6 +98,7 @@ class LinkLayer {
   Neighbor* add_neighbor(NodeId id);
   ChannelScheduler& get_channel(RadioIndex radio_index);
   void record_reception(const Reception& reception);
+  [[nodiscard]] bool is_spacing_from_cpu(MonotonicTime now, const Neighbor& neighbor, Airtime frame_airtime) const;
   void reject_frame(MonotonicTime now, NodeId sender, const Neighbor* neighbor);
   void activate(Neighbor& neighbor);
   void request_probe(MonotonicTime now, Neighbor& neighbor);
@@ -136,6 +137,9 @@ class LinkLayer {
   std::optional<DataRate> max_rate_;
   std::vector<std::unique_ptr<ChannelScheduler>> channels_;
   LinkSurveyor surveyor_;
+  MonotonicTime batch_time_ = kDistantPast;
+  // When a frame last waited long in the socket.
+  MonotonicTime late_read_time_ = kDistantPast;
   std::uint8_t beacon_sequence_ = 0;
   // Of the latest ack on any link. Estimators need a time that never decreases.
   MonotonicTime ack_arrival_time_ = kDistantPast;

@@ -79,7 +79,7 @@ bool LinkSender::can_send(MonotonicTime now) const {
 }
 
 std::size_t LinkSender::get_min_aggregate_size() const {
-  return node_.is_short_of_cpu_time() ? 2 * kLateNeighborFrameCount : 1;
+  return node_.is_short_of_cpu_time() ? kLateNeighborFrameCount : 1;
 }
 
 bool LinkSender::needs_ack_copy(MonotonicTime now, std::span<const PacketPointer> packets) const {
