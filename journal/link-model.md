@@ -31,7 +31,7 @@ Mean estimates of the relays on the reduced maps:
 | Field, 130 Mbit/s | 93 (88 and retries) | 0.94 to 0.99 | 198 (200) |
 | MAC scheduler | Not compared | 0.78 to 0.90 | 190 to 199 (200) |
 
-**It is not smaller.** The files of this mechanism grew from 1,695 to 2,211 lines and from 105 to 112 constants; the router lost
+**It is not smaller.** The files of this mechanism grew from 1,695 to about 2,200 lines and from 105 to about 115 constants; the router lost
 another seven. `bool` fields rose from 15 to 26, and time fields fell from 27 to 22. Measuring links and radios is new work. The rest
 came back one test at a time, as the last table shows.
 
@@ -56,6 +56,15 @@ Whole scenarios, shortened to 8 to 12 s, with the new router and cameras. The la
 | `access_overhead` | All viewable; p99 231 ms | 400 |
 | `field_radio_loaded` | 0.961, worst 1% 0.69; p99 1,020 ms. Before those changes, 0.75 and 0.15. | 0.999, 0.99; 700 |
 | `heavy_rain` | 0.82, worst 1% 0.31 | 0.99, 0.93 |
+| 20 s of `gateway_storm`'s rain over one gateway, without its failures | 0.968, worst 1% 0.80 | 0.99, 0.95 |
+
+At full length, on the final code and other seeds than the scenarios' own:
+
+| scenario, seed | viewable; worst 1% | target |
+| --- | --- | --- |
+| `link_rates`, 71 and 73 | 0.958, 0.67; 0.920, 0.63 | 0.995, 0.97 |
+| `link_rates_rain`, 71 | 0.744, 0.35 | 0.97, 0.9 |
+| `shared_channels`, 71 | 0.995, 0.90 | 0.99, 0.95 |
 
 ## Ambiguous timeouts
 
@@ -102,9 +111,11 @@ Probing every link densely from 250 ms of silence cut the link failures in rain 
 | case | what went wrong | rule |
 | --- | --- | --- |
 | A radio slows 80-fold | Each idle link kept its old rate, and trial frames silenced 14 links, which were all probed | One abrupt slowdown, also of an incoming link, is assumed for all. Trials and probes back off while two links are silent. |
+| A radio slows fourfold | That was just below the first threshold, so pictures froze for 10 s: 0.70 live against 0.93 in 0.8.0. Ten other parameters gained at most 0.03. A timeline of the substream showed that only the onset differed. | The factor is 2.5, which gives 0.93. |
+| Relays need 9 ms of CPU time a frame | That spacing passed for airtime, and slowed the pacing further: 0.21 live against 0.39 in 0.8.0. Timeouts, windows and aggregates changed nothing. | Slowdowns are ignored while CPU time is short, which gives 0.44. |
 | Timestamps of 1 ms | Pairs of frames locked onto twice their airtime | Aggregates span several ticks, and early departures correct the model. |
 | A token bucket | Short bursts seem infinitely fast | A rate doubles at most every 200 ms. |
-| Jitter | Bunched frames seem fast, and the correction looked like a slowdown | A slowdown must exceed 1 ms. |
+| Jitter | Bunched frames seem fast, and the correction looked like a slowdown | Only a slowdown to over 4 ms a frame counts. |
 | A neighbor short of CPU time | Its socket queued what the radio's window allowed: five times the long freezes | It gets one aggregate at a time. This is a second limit, per link. |
 | A queue of 8 frames in the radio | Its drops look like radio loss | `OverflowDetector` stays. |
 
@@ -116,9 +127,9 @@ Probing every link densely from 250 ms of silence cut the link failures in rain 
   whose queues differ. A gateway or viewer cannot wait for them, so the slowest path must get shorter, or repair symbols must replace it.
 - **The valley's airtime.** 2.5% of the packets are still duplicated at each hop. A next hop that depends on the packet would make
   copies meet sooner.
-- **Radios of about 1 Mbit/s in severe overload** are worse than in 0.8.0: after a throttle to a quarter and relay failures, 0.75 of the
-  video is live, against 0.92 (four seeds). Ten link parameters moved that by 0.05 at most, and none gained over 0.03. Control frames
-  take 20% as much airtime as data there, against 14%. The cause was not found.
+- **False slowdowns on busy channels.** Assuming one link's slowdown for all links cost `shared_channels` a third of its video (0.67
+  against 0.99 viewable) until it was limited to rates below those of 802.11. Single links can still be misjudged there. Their estimates
+  have not been compared with the true rates, which is the first thing to do for `link_rates` and `link_rates_rain`.
 - **Shared channels.** Other nodes' frames took 86% of the busiest radios' time. That shows in the wait, but not in the utilization.
 - **Real radios** may deliver an aggregate at the Ethernet's rate. The estimate is then too fast, and only the window works. This has
   been tested with a token bucket only.

@@ -72,4 +72,4 @@ Every target is met, except `field_radio`'s 600 ms, as before. Airtime changed b
 of the chosen 32, 0.52 to 0.61 was viewable, against 0.63 to 0.64 with the pacer's changes off.
 
 **Since the [link model](../link-model.md),** a link's rate no longer comes from delays. The three columns are 0.96, 0.96 and 0.76, on 12, 4 and
-12 fresh seeds. The expected failure is now `LinkJitter.DelaysVideoWithOver100MillisecondsOnEachOfEightSlowHops`, and `PacerRecoveryTest` is `RateRecoveryTest`.
+12 fresh seeds. The worst seed is still under 0.95. The two `LinkJitter.Delays…` tests hold the expected failures, and `PacerRecoveryTest` is `RateRecoveryTest`.
