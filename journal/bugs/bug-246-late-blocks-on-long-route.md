@@ -47,3 +47,5 @@ In seed 1320166 a ring's only forward link fell silent for about 0.6 s without a
 0.7.0 passes that seed, and whether that is chance was not established. No fix was tried: a longer link timeout would delay every reroute.
 
 One run of `field_radio` gave 0.993 viewable and a p99 frame latency of 669 ms, against 0.992 to 0.993 and 664 to 673 on 0.7.0.
+
+The repair now starts from the route's least round trip, since [load could start it](../rate-allocation.md#tail-repair-and-load).

@@ -1,4 +1,4 @@
-# `funnel` sheds after its start, and backfill does not save the shed video (open)
+# `funnel` sheds after its start, and backfill does not save the shed video
 
 - **Found by** a rerun of the project's scenarios.
 - **Symptom.** `funnel` has no faults, yet on seed 2 it is 0.9967 viewable, and `check` reports 6 `never_saved`. That rerun also failed
@@ -48,3 +48,9 @@
   Saving a block for each camera in 15 s would probably have to displace live video.
 - **Test.** `Backfill.StallsOnARouteThatLiveVideoNearlyFills`, an expected failure, shows steps 3 and 4 with 24 cameras after a 4 s
   overload. No quick test shows steps 1 and 2.
+
+## Since rates are allocated
+
+Cameras resume in turns, and backfill has a floor that travels as live video, so it no longer depends on spare airtime. The test is now
+`Backfill.ContinuesOnARouteThatLiveVideoNearlyFills`, with a plain assertion. Spools still drain slowly on a busy mesh; see
+[the decision](../rate-allocation.md#what-stands-in-the-way).
