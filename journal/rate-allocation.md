@@ -107,6 +107,10 @@ Refresh keyframes, catch-up, revoked resends and reserve symbols are still separ
 
 **A changed test.** A block is now overdue after at most 900 ms on every route, instead of 500 ms, or 800 ms in saturation. The bottleneck now holds a queue
 on purpose, and 700 ms sent the substream needlessly (0.60 viewable against 0.62). So `LiveSenderTest`'s limit moved from 850 to 950 ms.
+`RateAllocatorTest.FillsTheMeshAndKeepsItsQueueShort` first checked one sample against 400 ms. Its model lacks the cameras' damping, and its queue swings up to
+627 ms around a mean of 291 ms. It now bounds the mean by 340 ms and the peak by 1 s. The stimuli of `CameraAllocationTest` rose with the camera's target delay.
+
+The fault campaign passed seeds 3300001 to 3300400 on the 0.8.0 mesh, and 3400001 to 3400200 on the new one.
 
 ## What stands in the way
 
