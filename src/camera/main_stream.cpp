@@ -45,7 +45,9 @@ std::optional<MonotonicTime> MainStream::find_break_time(MonotonicTime now) cons
 std::optional<GapCause> MainStream::find_pause_cause(MonotonicTime now) const {
   if (const std::optional<GapCause> cause = capture.find_pause_cause(now)) return cause;
   const SendScheduler& scheduler = uplink_.scheduler;
-  if (scheduler.is_shedding() || scheduler.is_congested()) return GapCause::kCongestion;
+  // The backlog of an outage is a queue too, but it drains before it lowers the share.
+  if (scheduler.is_shedding() || (scheduler.is_congested() && uplink_.allocation.get().main_share < 1))
+    return GapCause::kCongestion;
   // This counts only if blocks do go missing, which a rising latency causes before the next status.
   return capture.find_latency_cause(now);
 }
