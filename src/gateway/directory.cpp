@@ -301,10 +301,13 @@ bool Directory::is_undecodable(MonotonicTime now, CameraId id) const {
   return is_local_source(id) && camera.chains.main.get_break_duration(now) > kMaxBreakDuration;
 }
 
-bool Directory::is_video_withheld(MonotonicTime now, CameraId id) const {
+std::optional<GapCause> Directory::find_withheld_cause(MonotonicTime now, CameraId id) const {
   const Camera& camera = find_camera(id);
-  return now >= camera.frame_timeout_time &&
-         std::max(camera.withheld_since, camera.chains.main.get_advance_time()) < now - kMaxBreakDuration;
+  const MonotonicTime advance_time = camera.chains.main.get_advance_time();
+  if (now < camera.frame_timeout_time || std::max(camera.withheld_since, advance_time) >= now - kMaxBreakDuration)
+    return std::nullopt;
+  // After a restart, the peer may have a keyframe that preceded this gateway's subscription.
+  return camera.record.correct_start_cause(now, GapCause::kCongestion, advance_time);
 }
 
 bool Directory::has_substream_video(MonotonicTime now, CameraId camera) const {
@@ -333,9 +336,9 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
     snapshot.stall_cause = camera.record.correct_start_cause(now, camera.record.find_loss_cause(now, monitor_),
                                                              camera.chains.main.get_advance_time());
   }
-  const bool is_withheld = !snapshot.stall_cause && is_video_withheld(now, id);
-  if (is_withheld) snapshot.stall_cause = GapCause::kCongestion;
-  if (is_withheld ? now - camera.substream_time < kSubstreamTimeout : has_substream_video(now, id))
+  const std::optional<GapCause> withheld_cause = snapshot.stall_cause ? std::nullopt : find_withheld_cause(now, id);
+  if (withheld_cause) snapshot.stall_cause = withheld_cause;
+  if (withheld_cause ? now - camera.substream_time < kSubstreamTimeout : has_substream_video(now, id))
     snapshot.reduced_quality_cause = std::exchange(snapshot.stall_cause, std::nullopt);
   if (camera.record.status) {
     const CameraStatus& status = camera.record.status->status;

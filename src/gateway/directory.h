@@ -67,9 +67,9 @@ class Directory {
   [[nodiscard]] const CameraRecord& get_record(CameraId camera) const { return find_camera(camera).record; }
   // Empty while the camera's main stream arrives at some gateway.
   [[nodiscard]] std::optional<GapCause> find_stall_cause(MonotonicTime now, CameraId camera) const;
-  // Whether the wired link from the camera's gateway delivers no live picture, which that peer's verdict does not
+  // Set if the wired link from the camera's gateway delivers no live picture, which that peer's verdict does not
   // cover.
-  [[nodiscard]] bool is_video_withheld(MonotonicTime now, CameraId id) const;
+  [[nodiscard]] std::optional<GapCause> find_withheld_cause(MonotonicTime now, CameraId id) const;
   // The most likely reason for a gap before the block that this gateway has just decoded.
   [[nodiscard]] GapCause find_gap_cause(MonotonicTime now, const BlockHeader& next_header) const;
   // Empty if no change to the pin is known.

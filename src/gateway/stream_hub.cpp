@@ -307,7 +307,7 @@ void StreamHub::update_offload(MonotonicTime now, Duration queue_delay) {
 
 void StreamHub::notify_viewers(MonotonicTime now, CameraId id, Camera& camera, std::optional<GatewayId> suggestion) {
   std::optional<GapCause> cause = directory_.find_stall_cause(now, id);
-  if (!cause && directory_.is_video_withheld(now, id)) cause = GapCause::kCongestion;
+  if (!cause) cause = directory_.find_withheld_cause(now, id);
   // A viewer may reach a peer that this gateway does not, and only it can tell a partition from a failure.
   const bool may_be_elsewhere = (cause == GapCause::kNoRoute || cause == GapCause::kGatewayFailover) &&
                                 !monitor_.get_viewer_heartbeat().unreachable_gateways.empty();
