@@ -183,11 +183,12 @@ class ClockReadingTest : public RtpStreamTest {
     }
   }
 
-  // Every frame whose date is off by over 1 s has `mark`. Returns their number.
+  // Every frame whose date is off by more than `mark` allows has it. Returns their number.
   std::size_t expect_errors_marked(bool CapturedFrame::*mark) const {
+    const Duration max_error = mark == &CapturedFrame::is_date_estimated ? 1s : kTolerance;
     std::size_t misdated_count = 0;
     for (std::size_t index = 0; index < frames.size(); ++index) {
-      if (std::chrono::abs(frames[index].capture_time - get_capture_time(index)) <= 1s) continue;
+      if (std::chrono::abs(frames[index].capture_time - get_capture_time(index)) <= max_error) continue;
       ++misdated_count;
       EXPECT_TRUE(frames[index].*mark) << index;
     }

@@ -154,7 +154,7 @@ it("follows a stalled camera to an isolated gateway, and back", () => {
   assert.equal(first.socket.listSubscriptions().length, 2);
 });
 
-it("reports a dead path to one gateway as a failover", () => {
+it("leaves a dead path to one gateway before it reports a stall", () => {
   const network = new FakeNetwork();
   const causes: string[] = [];
   network.client.subscribe(7, { ...NO_OPTIONS, hasMainStream: true }, (event) => {
@@ -164,10 +164,7 @@ it("reports a dead path to one gateway as a failover", () => {
   assert.equal(causes.length, 0);
   network.gateways[0]!.isUp = false;
   assert.deepEqual(listActiveIndices(network, 10_000, [0]), [0, 1]);
-  assert.deepEqual(
-    causes.filter((cause) => cause !== "gateway_failover"),
-    [],
-  );
+  assert.deepEqual(causes, []);
 });
 
 it("knows a gateway by the ID that it states, not by its index in the list", () => {

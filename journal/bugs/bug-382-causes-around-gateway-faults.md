@@ -1,0 +1,38 @@
+# Bugs 382 to 384: wrong causes and a freeze around gateway faults
+
+Found by [the first audit of the new wired path](../reviews/review-growth-first-audit.md). All are open, and none has a test yet.
+
+- **382.** Behind a viewer gateway, `watch` reports the blocks that were lost with a radio gateway as `slow_connection`, not
+  `gateway_failover`, in three runs of three.
+- **383.** For a GOP and 2 s after a gateway's restart, `correct_start_cause` turns a true `congestion` into `waiting_for_keyframe`.
+- **384.** This scenario showed no picture for 7 s on 19a1097. Each of its three faults is needed.
+
+```toml
+seed=910068
+duration_s=30
+warmup_s=4
+drain_s=60
+topology={width_km=8,height_km=2,relay_count=8,camera_count=4,archive_count=5,viewer_gateway_count=1,gateway_positions_km=[[1,1],[7,1]],camera_hops=[1,4]}
+video={bitrate_kbit_s=300,frame_rate=10}
+viewers={count=2,cameras_per_viewer=2,archive_reader_count=0}
+wired.delay_ms=0
+archive={disk_count=2,segment_mib=0.05}
+[[event]]
+at_s=13.978
+action="kill"
+target="gateway:1"
+duration_s=4
+
+[[event]]
+at_s=14.021
+action="throttle_wired"
+target="gateway:0"
+duration_s=4
+rate_mbit_s=1
+[[event]]
+at_s=17.814
+action="throttle_wired"
+target="gateway:2"
+duration_s=4
+rate_mbit_s=3
+```
