@@ -14,7 +14,7 @@ endif()
 
 # The simulator's library would add FFmpeg and the whole test bed to the build.
 target_sources(fuzz_support PRIVATE ${simulator_directory}/simulated_file_system.cpp
-                                    ${simulator_directory}/wired_fabric.cpp)
+                                    ${simulator_directory}/stored_bytes.cpp ${simulator_directory}/wired_fabric.cpp)
 # support.cpp replaces these, so that mutated input passes every checksum and tag.
 set(wrapped_functions XXH3_64bits XXH3_64bits_withSeed crypto_shorthash crypto_aead_chacha20poly1305_ietf_encrypt
                       crypto_aead_chacha20poly1305_ietf_decrypt)
