@@ -57,7 +57,8 @@ constexpr double kSpareMemorySeconds = 5;
 // Several short queues, or a slow route, make blocks as late as one long queue does. So the whole route's delay counts,
 // but only up to a multiple of the standing queue. Without one, shedding would shorten no wait.
 Duration estimate_queue_delay(const CameraAllocation::Inputs& inputs) {
-  if (inputs.is_paced) return kPacedDelayWeight * inputs.live_delay;
+  // The route's standing delay decays for seconds after its queues have drained, and the weight would amplify that.
+  if (inputs.is_paced) return kPacedDelayWeight * std::min(inputs.live_delay, inputs.total_delay);
   // On a long route, some hop is nearly always draining the backlog of a fade.
   const Duration standing = std::max(
       0us, inputs.live_delay - kFreeDelayPerRoundTrip * std::max(0us, inputs.base_round_trip - kMaxShortRoundTrip));

@@ -46,6 +46,12 @@ constexpr double kIdleGain = 0.15;
 constexpr Duration kMaxIdleDelay = 30ms;
 // Beyond this, the estimate has no effect and grows stale.
 constexpr double kMaxCapacityOverDemand = 1.5;
+// A queue delays the confirmations that cancel paced repair symbols, so a slight overload amplifies itself. After one,
+// the shortage stays above this share of its peak. That bound's decrease accelerates by the second value, in 1/s^2.
+constexpr double kPacedShortageOverPeak = 0.6;
+constexpr double kPacedReleaseAcceleration = 0.0005;
+// With so few cameras, the backlog of a fade resembles an overload, so the bound applies only to more.
+constexpr double kMaxUnboundedCameraCount = 10;
 
 }  // namespace
 
@@ -125,6 +131,17 @@ void RateAllocator::update_mesh_capacity(double elapsed_s, Delays delays, double
   if (capacity >= kMaxCapacityOverDemand * demand) capacity = std::numeric_limits<double>::infinity();
 }
 
+void RateAllocator::update_min_shortage(double elapsed_s) {
+  min_shortage_age_s_ += elapsed_s;
+  min_shortage_ = std::max(0.0, min_shortage_ - kPacedReleaseAcceleration * min_shortage_age_s_ * elapsed_s);
+  const double camera_count = std::max(kMaxUnboundedCameraCount, static_cast<double>(cameras_.size()));
+  const double bound =
+      kPacedShortageOverPeak * (1 - kMaxUnboundedCameraCount / camera_count) * find_shortage(mesh_capacity_);
+  if (bound <= min_shortage_) return;
+  min_shortage_ = bound;
+  min_shortage_age_s_ = 0;
+}
+
 void RateAllocator::update_grant(MonotonicTime now) {
   std::erase_if(cameras_, [&](const auto& entry) { return now - entry.second.status_time > kDemandLifetime; });
   const double elapsed_s = to_seconds(now - std::exchange(update_time_, now));
@@ -136,6 +153,7 @@ void RateAllocator::update_grant(MonotonicTime now) {
     const Delays delays = summarize_delays();
     measure_saturated_rate(elapsed_s, latest_rate, delays.shared);
     update_mesh_capacity(std::min(elapsed_s, 1.0), delays, demand);
+    if (is_paced_) update_min_shortage(std::min(elapsed_s, 1.0));
   }
   double capacity = mesh_capacity_;
   grant_ = {};
@@ -147,7 +165,7 @@ void RateAllocator::update_grant(MonotonicTime now) {
     grant_.max_backfill_bytes_per_second = std::max(0.0, wired_capacity - std::max(demand, live_bytes_per_second_)) /
                                            std::max(1.0, static_cast<double>(backlog_count));
   }
-  grant_.shortage = find_shortage(capacity);
+  grant_.shortage = std::max(find_shortage(capacity), min_shortage_);
 }
 
 }  // namespace ridgeline

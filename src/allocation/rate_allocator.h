@@ -24,8 +24,10 @@ class RateAllocator {
     bool has_backlog = false;
   };
 
-  // Unless `controls_mesh`, the cameras alone react to the mesh's queues.
-  explicit RateAllocator(bool controls_mesh) : controls_mesh_(controls_mesh) {}
+  // Unless `controls_mesh`, the cameras alone react to the mesh's queues. `is_paced` tells that they pace their
+  // blocks with repair symbols, as they do with limited link retries.
+  explicit RateAllocator(bool controls_mesh, bool is_paced = false)
+      : controls_mesh_(controls_mesh), is_paced_(is_paced) {}
 
   // For each status of a camera that sends its video to this gateway.
   void set_camera(MonotonicTime now, CameraId id, const Camera& camera) { cameras_[id] = {camera, now}; }
@@ -57,8 +59,13 @@ class RateAllocator {
   [[nodiscard]] Delays summarize_delays() const;
   void measure_saturated_rate(double elapsed_s, double latest_rate, Duration delay);
   void update_mesh_capacity(double elapsed_s, Delays delays, double demand);
+  void update_min_shortage(double elapsed_s);
 
   bool controls_mesh_;
+  bool is_paced_;
+  // For paced blocks: a lower bound on the shortage, and the time since it last rose.
+  double min_shortage_ = 0;
+  double min_shortage_age_s_ = 0;
   std::map<CameraId, Entry> cameras_;
   std::optional<DataRate> wired_capacity_;
   double mesh_capacity_ = std::numeric_limits<double>::infinity();

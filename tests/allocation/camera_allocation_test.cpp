@@ -48,6 +48,11 @@ TEST_F(CameraAllocationTest, AGrantExpires) {
   EXPECT_EQ(run_for(2s, {}).main_share, 1);
 }
 
+TEST_F(CameraAllocationTest, PacedBlocksReportNoStandingDelayAboveTheTotalDelay) {
+  run_for(1s, {.live_delay = 200ms, .total_delay = 0ms, .is_paced = true});
+  EXPECT_EQ(allocation.get_queue_delay(), 0us);
+}
+
 TEST_F(CameraAllocationTest, BackfillExceedsTheBitrateOnlyWhileItIsSaved) {
   EXPECT_LE(run_for(20s, {}, /*saved_share=*/0).backfill_bytes_per_second, 100'000);
   EXPECT_GT(run_for(15s, {}).backfill_bytes_per_second, 2'000'000);

@@ -102,6 +102,15 @@ TEST(Overload, OfHalfDuplexRadiosWithoutLinkRetriesIsNotTakenForAFade) {
             3500);
 }
 
+TEST(Overload, OfManyCamerasWithoutLinkRetriesDoesNotOscillate) {
+  const ScenarioRun run(kSmallValley, {"topology.height_km=12", "topology.relay_count=120", "topology.camera_count=100",
+                                       "topology.gateway_positions_km=[[7, 6]]", "topology.camera_hops=[3, 8]",
+                                       "protocol.link_retry_limit=0", "radio.loss=[0.02, 0.04]",
+                                       "radio.load_factor=0.8", "warmup_s=12", "duration_s=20"});
+  EXPECT_GE(run.get_figure("/viewable_ratio"), 0.5);
+  EXPECT_LE(run.get_figure("/latency_ms/p99"), 1400);
+}
+
 // The remaining gateway's routes have little airtime to spare.
 double measure_shed_ratio_after_gateway_fault(const char* action, const char* gop, int seed_count = 6) {
   return measure_mean_figure(kSmallValley + make_event(action, "gateway:0", 3),

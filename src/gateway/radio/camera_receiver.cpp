@@ -43,7 +43,8 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
         is_repair_enabled_(config.protocol.link_retry_limit != 0),
         mesh_(context, config, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
         decoder_(context, *this, /*awaits_late_symbols=*/!is_repair_enabled_),
-        allocator_(parse_switches(config.protocol).allocation == Switches::Allocation::kGateway) {}
+        allocator_(parse_switches(config.protocol).allocation == Switches::Allocation::kGateway,
+                   /*is_paced=*/config.protocol.link_retry_limit >= 0) {}
 
   void set_mesh_keys(const MeshKeys& keys) override { mesh_.set_mesh_keys(keys); }
 
