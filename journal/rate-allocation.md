@@ -116,7 +116,7 @@ The fault campaign passed seeds 3300001 to 3300400 on the 0.8.0 mesh, and 340000
 
 On the valley, `overload_no_retry` gave 0.27 viewable (0.8.0: 0.73 to 0.79) and broke promise 4, with 11,647 of 12,280 blocks decoded. The loop had a cycle of about 20 s.
 The probe raised the share to 1, the queue delayed the confirmations that cancel repair symbols, and waits reached 1.5 s. The route's standing delay then outlasted the
-queue by 10 s, and its weight of 5 held the share near 0.1. Maps with 60 cameras or fewer did not show this. For paced blocks, the standing delay now counts only up to the
+queue by 10 s, and its weight of 5 held the share near 0.1. Maps with 60 cameras or fewer kept promise 4, and one with 50 gained little from the fix. For paced blocks, the standing delay now counts only up to the
 total delay, and the gateway keeps the shortage above up to 0.6 of its peak, with a slow release. The trials ran on the valley at 750 kbit/s, for 22 s on seed 7:
 
 | variant | viewable | latency p99 | promise 4 |
@@ -128,7 +128,7 @@ total delay, and the gateway keeps the shortage above up to 0.6 of its peak, wit
 
 A bound in each camera made a lone camera in long fades shed 43%, so it is in the gateway, and applies above 10 cameras. The whole scenario now gives 0.67 viewable on the
 failing seed (worst 1%: 0.56, p99 1,399 ms, 32,323 of 32,324 blocks decoded) and 0.72 on a fresh one (0.61, 1,388 ms, all decoded). That is still below 0.8.0.
-The price is a slow recovery: by calculation, the bound lasts about 50 s after a shortage of 1, and up to 2 minutes after the deepest. The bound was not tried without the limit.
+The price is a slow recovery: by calculation, the bound lasts about 50 s after a shortage of 1, and 155 s after the deepest. The bound was not tried without the limit.
 
 ## What stands in the way
 
