@@ -109,3 +109,37 @@ So 0.7.0 also misses `field_radio`'s target on those seeds. 0.5.0 was not run on
 
 Two campaigns of 2,000 fresh seeds: from 2100001 at ebc81a4, all passed. From 2200001 at a4add93, whose mesh and camera are the release's, all but 2200027
 passed. That seed freezes a camera without a substream for 6.5 s, on 0.7.0 too, which is [bug 35](bugs/bug-035-long-freezes.md).
+
+## The scenarios
+
+In `simulate` on ebc81a4, on each scenario's own seed and two random ones, against the targets of that time.
+
+| scenario | viewable | viewable, worst 1% | live, worst 1% | longest freeze, ms | frame p50, ms | frame p99, ms | missed targets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| valley | 1 | 1 | 1 | 0 | 68–74 | 144–151 | none in 3 |
+| funnel | 0.9955–1 | 0.967–1 | 1 | 0 | 116–127 | 269–286 | `viewable_ratio` **0.99548** (≥ 0.999) in 1/3; `viewable_ratio_p1` **0.96667** (≥ 0.999) in 1/3; `violations` **6** (≤ 0) in 1/3; `check` **failed** in 1/3 |
+| overload | 0.6451–0.672 | 0 | 0.991–1 | 0–533 | 145–165 | 489–540 | none in 3 |
+| overload_recovery | 0.8354–0.8464 | 0.683–0.692 | 0.966–0.972 | 1467–1633 | 79–89 | 1246–1274 | `viewable_ratio` **0.83535–0.84644** (≥ 0.85) in 3/3 |
+| chain_30_percent | 1 | 1 | 1 | 0 | 509–531 | 889–919 | none in 3 |
+| valley_no_retry | 0.9999–1 | 1 | 1 | 0 | 513–518 | 889 | none in 3 |
+| overload_no_retry | 0.7275–0.7855 | 0 | 1 | 0–467 | 573–597 | 932–948 | none in 3 |
+| chain_86_percent | 1 | 1 | 1 | 0 | 126 | 264–275 | none in 3 |
+| weather | 0.9999 | 1 | 1 | 0 | 84–89 | 291–307 | none in 3 |
+| relay_failures | 0.9993–0.9996 | 0.975–0.983 | 1 | 0 | 72–76 | 161–170 | none in 3 |
+| gateway_failure | 0.9933–0.9958 | 0.93–0.931 | 0.993 | 500–867 | 82–85 | 313–366 | none in 3 |
+| archive_faults | 1 | 1 | 1 | 0 | 34–35 | 89–92 | none in 3 |
+| camera_outage | 0.981–0.9813 | 0.8 | 0.828–0.831 | 444–522 | 68–73 | 147–152 | none in 3 |
+| region | 1 | 1 | 1 | 0 | 56–58 | 121–124 | none in 3 |
+| gateway_failure_at_peak | 0.9411–0.9491 | 0.508–0.587 | 0.991–0.992 | 700–1000 | 98–110 | 463–513 | `violations` **4** (≤ 0) in 1/3; `check` **failed** in 1/3 |
+| gateway_storm | 0.9719–0.9762 | 0.802–0.82 | 0.993 | 500–533 | 89–94 | 832–861 | none in 3 |
+| overload_3x | 0.1405–0.166 | 0 | 0.987–1 | 533 | 356–406 | 1204–1319 | none in 3 |
+| night_backfill | 0.599–0.5991 | 0.196–0.198 | 0.2 | 320–800 | 8–10 | 64–69 | none in 3 |
+| access_overhead | 1 | 1 | 1 | 0 | 112–129 | 324–346 | none in 3 |
+| field_radio | 0.9783–0.9924 | 0.896–0.927 | 0.991–1 | 400–1000 | 246–264 | 679–843 | `viewable_ratio` **0.97834–0.98669** (≥ 0.99) in 2/3; `frame_latency_ms.p99` **679–843** (≤ 600) in 3/3 |
+| slow_cpu | 0.9826–0.9866 | 0.908–0.925 | 0.991–0.992 | 533–933 | 95–98 | 727–751 | none in 3 |
+
+Hardware: AMD EPYC, 32 cores, 126 GiB.
+
+Two runs **fail `check`** with `never_saved`: footage was not yet in the archive although `check` inferred spare capacity.
+They are `funnel` on seed 145999 and `gateway_failure_at_peak` on seed 503058. That is the symptom of known issue 314,
+but neither run was traced.
