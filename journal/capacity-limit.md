@@ -60,3 +60,6 @@ that a failure leaves unchanged. The result is a feasible flow, so it never unde
 In the first row, the difference is the headers. In the others, the whole-plan flow spread a failed gateway's cameras over the
 entire region, which the mesh cannot do: a node has routes to three gateways. The districts err the other way, since a site
 may not leave its own. The true figure lies between them.
+
+`check-plan` allows 0.6 of the limit on full-duplex radios of one rate, and 0.25 on others. Both are below
+[the highest viewable loads](../docs/results.md#the-highest-viewable-load), which come from one seed and short runs.

@@ -15,7 +15,7 @@ namespace {
 
 // Below the highest viewable loads of docs/results.md.
 constexpr double kMaxLoadOfIdealRadios = 0.6;
-constexpr double kMaxLoadOfOtherRadios = 0.15;
+constexpr double kMaxLoadOfOtherRadios = 0.25;
 
 // Indices into Plan::sites.
 using SiteSet = std::vector<std::uint32_t>;
