@@ -51,6 +51,17 @@ TEST_F(PlacementTest, FewLinksCrossHostsAndViewersShareTheirHostsEqually) {
     EXPECT_EQ(placement.get_process({Role::kViewer, viewer}).host_index, viewer % 3);
 }
 
+TEST_F(PlacementTest, RecordingViewersLoadEveryViewerGatewayEqually) {
+  scenario = parse_scenario("topology.viewer_gateway_count = 4");
+  topology = build_topology(scenario);
+  const Placement placement = make_placement({"127.0.0.1"});
+  std::vector<int> part_counts(4);
+  for (const PlacedProcess& process : placement.get_processes()) {
+    if (process.viewer.kind == ViewerSpec::Kind::kRecording) ++part_counts.at(process.viewer.recorder.first_gateway);
+  }
+  EXPECT_THAT(part_counts, testing::Each(4));
+}
+
 TEST_F(PlacementTest, SectorsCarrySimilarVideoWhereCamerasCluster) {
   scenario = parse_scenario("[[topology.camera_cluster]]\ncenter_km = [8, 30]\nradius_km = 6.0\nshare = 0.6");
   topology = build_topology(scenario);

@@ -95,11 +95,11 @@ std::string format_machines(const Json& machines) {
 }
 
 std::string format_hosts(const Json& hosts) {
-  std::vector<Row> rows{{"host", "cores", "busy cores", "late frames, %", "kernel drops"}};
+  std::vector<Row> rows{{"host", "cores", "busy cores", "steal time, cores", "late frames, %", "kernel drops"}};
   for (const Json& host : hosts) {
     rows.push_back({std::to_string(rows.size() - 1), format_number(host.at("core_count")),
-                    format_number(host.at("busy_cores"), 1), format_percent(host.at("late_frame_ratio")),
-                    format_number(host.at("kernel_drops"))});
+                    format_number(host.at("busy_cores"), 1), format_number(host.value("steal_cores", Json()), 2),
+                    format_percent(host.at("late_frame_ratio")), format_number(host.at("kernel_drops"))});
   }
   return format_table("Hosts", rows);
 }

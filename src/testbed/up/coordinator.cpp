@@ -197,7 +197,8 @@ void Coordinator::handle_status(std::size_t host_index, HostStatus&& status) {
   if (status.boot_id != host.status.boot_id) {
     add_metrics(host.earlier_totals, host.status.totals, false);
     add_metrics(host.earlier_measurement.metrics, host.status.measurement.metrics, false);
-    host.earlier_measurement.busy_core_seconds += host.status.measurement.busy_core_seconds;
+    CoreSeconds& earlier_seconds = host.earlier_measurement.core_seconds;
+    earlier_seconds = earlier_seconds + host.status.measurement.core_seconds;
   }
   if (status.is_loaded && orders_.phase > RunPhase::kLoading && orders_.phase <= RunPhase::kReadingBack) {
     host.clock_uncertainty = std::max(host.clock_uncertainty, status.clock_uncertainty);
@@ -222,7 +223,7 @@ std::optional<ReportInputs> Coordinator::make_report_inputs() const {
     const Host& host = hosts_[index];
     HostMeasurement measurement = host.status.measurement;
     add_metrics(measurement.metrics, host.earlier_measurement.metrics, false);
-    measurement.busy_core_seconds += host.earlier_measurement.busy_core_seconds;
+    measurement.core_seconds = measurement.core_seconds + host.earlier_measurement.core_seconds;
     add_metrics(metrics, measurement.metrics, true);
 
     nlohmann::ordered_json& entry = host_entries[index] = describe_host_load(measurement, interval);

@@ -175,7 +175,7 @@ void HostAgent::enter_phase(RunPhase phase) {
     phase_ = static_cast<RunPhase>(static_cast<int>(phase_) + 1);
     if (phase_ == RunPhase::kMeasuring) {
       baseline_ = status_.totals;
-      baseline_busy_core_seconds_ = read_busy_core_seconds();
+      baseline_core_seconds_ = read_core_seconds();
     }
     if (phase_ == RunPhase::kReadingBack) sample_memory(processes_.size());
     // A crash in the last moment still fails the run.
@@ -233,7 +233,7 @@ void HostAgent::refresh_metrics() {
   if (phase_ != RunPhase::kMeasuring) return;
   status_.measurement.metrics = status_.totals;
   subtract_counters(status_.measurement.metrics, baseline_);
-  status_.measurement.busy_core_seconds = read_busy_core_seconds() - baseline_busy_core_seconds_;
+  status_.measurement.core_seconds = read_core_seconds() - baseline_core_seconds_;
 }
 
 std::vector<NodeUsage> HostAgent::measure_usage() const {

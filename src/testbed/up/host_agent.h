@@ -77,7 +77,7 @@ class HostAgent {
   RoleMetrics retired_counters_;
   // At the start of the measured interval.
   RoleMetrics baseline_;
-  double baseline_busy_core_seconds_ = 0;
+  CoreSeconds baseline_core_seconds_;
   std::size_t memory_sample_count_ = 0;
   std::optional<std::vector<NodeUsage>> baseline_usage_;
   std::vector<NodeUsage> usage_;

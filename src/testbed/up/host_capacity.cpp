@@ -61,16 +61,18 @@ Demand estimate_demand(const RunPlan& plan) {
 
 }  // namespace
 
-double read_busy_core_seconds() {
-  // The kernel measures idle time exactly. It samples busy time on its timer tick, which beats against the nodes' tick.
+CoreSeconds read_core_seconds(const std::filesystem::path& stat_path) {
+  enum Field : std::uint8_t { kIdle = 3, kIoWait = 4, kSteal = 7 };
+  std::array<double, kSteal + 1> ticks{};
   std::string label;
-  double ignored_ticks = 0;
-  double idle_ticks = 0;
-  double io_wait_ticks = 0;
-  std::ifstream("/proc/stat") >> label >> ignored_ticks >> ignored_ticks >> ignored_ticks >> idle_ticks >>
-      io_wait_ticks;
-  return to_seconds(read_steady_clock()) * static_cast<double>(::sysconf(_SC_NPROCESSORS_ONLN)) -
-         (idle_ticks + io_wait_ticks) / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  std::ifstream file(stat_path);
+  file >> label;
+  for (double& value : ticks) file >> value;
+  const auto ticks_per_second = static_cast<double>(::sysconf(_SC_CLK_TCK));
+  // The kernel measures idle time exactly. It samples busy time on its timer tick, which beats against the nodes' tick.
+  return {.busy = to_seconds(read_steady_clock()) * static_cast<double>(::sysconf(_SC_NPROCESSORS_ONLN)) -
+                  (ticks[kIdle] + ticks[kIoWait]) / ticks_per_second,
+          .steal = ticks[kSteal] / ticks_per_second};
 }
 
 void check_host_capacity(const RunPlan& plan) {
@@ -117,9 +119,10 @@ nlohmann::ordered_json describe_host_load(const HostMeasurement& measurement, Du
   const double drop_count = sum_role_metric(measurement.metrics, UdpTransport::kKernelDropMetric);
   const double late_ratio = sum_role_metric(measurement.metrics, "radio_frames_late_total") /
                             std::max(1.0, sum_role_metric(measurement.metrics, "radio_frames_received_total"));
-  const double busy_cores = measurement.busy_core_seconds / to_seconds(interval);
+  const double busy_cores = measurement.core_seconds.busy / to_seconds(interval);
   nlohmann::ordered_json entry{{"core_count", measurement.core_count},
                                {"busy_cores", busy_cores},
+                               {"steal_cores", measurement.core_seconds.steal / to_seconds(interval)},
                                {"kernel_drops", drop_count},
                                {"late_frame_ratio", late_ratio},
                                {"overload", nullptr}};

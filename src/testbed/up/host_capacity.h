@@ -6,8 +6,8 @@
 
 namespace ridgeline {
 
-// The CPU time of all programs since an arbitrary origin.
-double read_busy_core_seconds();
+// The CPU time of all programs since an arbitrary origin. `stat_path` has the format of /proc/stat.
+CoreSeconds read_core_seconds(const std::filesystem::path& stat_path = "/proc/stat");
 
 // Before the run. Throws std::runtime_error if this host lacks the memory or the disk space for its nodes, and warns
 // if it seems to lack the cores or the socket buffers.

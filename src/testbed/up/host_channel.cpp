@@ -21,7 +21,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeId, role, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RadioAirtime, times_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeUsage, id, cpu_seconds, run_queue_seconds, disk_wait_seconds, wired_sent_bytes,
                                    radios)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostMeasurement, metrics, core_count, busy_core_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CoreSeconds, busy, steal)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostMeasurement, metrics, core_count, core_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostStatus, boot_id, fingerprint, wall_clock_offset, clock_uncertainty, is_loaded,
                                    is_running, is_read_back_finished, is_collected, forwarded_counts, totals,
                                    measurement, usage, error)

@@ -38,13 +38,24 @@ struct RunOrders {
 inline constexpr const char* kCpuSecondsMetric = "cpu_seconds_total";
 inline constexpr const char* kPssMetric = "pss_mib";
 
+// A host's CPU time, summed over its cores.
+struct CoreSeconds {
+  // All but idle time, so it includes `steal`.
+  double busy = 0;
+  // The host is a virtual machine, and its hypervisor ran other guests.
+  double steal = 0;
+
+  CoreSeconds operator+(const CoreSeconds& other) const { return {busy + other.busy, steal + other.steal}; }
+  CoreSeconds operator-(const CoreSeconds& other) const { return {busy - other.busy, steal - other.steal}; }
+};
+
 // How a host fared in the measured interval.
 struct HostMeasurement {
   // With kCpuSecondsMetric and kPssMetric.
   RoleMetrics metrics;
   double core_count = 0;
   // Of every program on the host.
-  double busy_core_seconds = 0;
+  CoreSeconds core_seconds;
 };
 
 struct HostStatus {

@@ -153,8 +153,11 @@ void Placement::add_viewers(const Scenario& scenario, const Topology& topology) 
   RecorderConfig recorder = make_recorder_config(topology);
   recorder.part_count = divide_rounding_up(topology.camera_count, kCamerasPerViewerProcess);
   for (const ViewerId viewer : run.recording_viewers) {
-    recorder.first_gateway = viewer == run.recording_viewers.front() ? 0 : recorder.gateway_count - 1;
+    const GatewayId first_gateway = viewer == run.recording_viewers.front() ? 0 : recorder.gateway_count - 1;
     for (recorder.part_index = 0; recorder.part_index < recorder.part_count; ++recorder.part_index) {
+      // A client stays on its viewer gateway, whose host could not carry a large fleet's whole video.
+      const std::uint32_t offset = topology.viewer_gateway_count > 0 ? recorder.part_index : 0;
+      recorder.first_gateway = (first_gateway + offset) % recorder.gateway_count;
       add_process({ViewerSpec::Kind::kRecording, viewer, {}, recorder});
     }
   }
