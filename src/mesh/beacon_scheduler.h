@@ -29,10 +29,11 @@ class BeaconScheduler {
   void set_neighbor_count(std::size_t count) { neighbor_count_ = count; }
   // Between the beacons of a node whose routes do not change. No price shortens it.
   [[nodiscard]] Duration get_periodic_interval() const;
+  // Starts a series of beacons, as after a change of the routes.
+  void trigger(MonotonicTime now);
 
  private:
   [[nodiscard]] MonotonicTime compute_earliest_time(Duration min_interval) const;
-  void trigger(MonotonicTime now);
   // Asks for one beacon, no sooner than `min_interval` after the last.
   void request(MonotonicTime now, Duration min_interval);
   Duration add_jitter(Duration duration);

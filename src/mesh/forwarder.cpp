@@ -28,6 +28,7 @@ Forwarder::Forwarder(NodeId self, const ProtocolOptions& options, LinkLayer& lin
       load_(load) {}
 
 void Forwarder::enqueue(MonotonicTime now, PacketPointer packet) {
+  if (packet->header.kind == PacketKind::kNeighbor) return;
   if (!is_outbound(packet->header.kind)) {
     is_ready_ |= packet->previous_hop == self_ || packet->transmission_count > 0;
     scheduler_.push(now, std::move(packet));

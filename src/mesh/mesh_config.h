@@ -11,6 +11,8 @@
 
 namespace ridgeline {
 
+class MeshExtension;
+
 // How much of the wired network a gateway has lost. Cameras use the least isolated gateway that they reach.
 // The values are proportional to the distance that it adds. kNoArchive concerns only the mesh.
 enum class Isolation : std::uint8_t { kNone = 0, kNoArchive = 2, kMinority = 3, kOffline = 6 };
@@ -36,6 +38,8 @@ struct MeshConfig {
   std::optional<Key> accepted_mesh_key;
   // Returns the reply, if any, to a management request for this relay or camera. Null for an unmanaged node.
   std::function<std::optional<Bytes>(MonotonicTime now, ByteView request)> answer_management_request;
+  // May be null. It must outlive the node.
+  MeshExtension* extension = nullptr;
 
   [[nodiscard]] MeshKeys get_keys() const { return {mesh_key, accepted_mesh_key}; }
 };

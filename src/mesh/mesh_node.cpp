@@ -1,6 +1,7 @@
 #include "mesh/mesh_node.h"
 
 #include "core/byte_io.h"
+#include "mesh/mesh_extension.h"
 
 namespace ridgeline {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kMaxWakeupDelay = 12ms;
 // Most infeasible offers are updated by then, as a change spreads through the mesh.
 constexpr Duration kFirstSequenceRequestDelay = 20ms;
 constexpr Duration kMaxSequenceRequestInterval = 200ms;
+// Longer than the detour around one relay, and shorter than the distance that an isolated gateway adds.
+constexpr std::uint32_t kDrainPenaltyM = 50'000;
 
 }  // namespace
 
@@ -23,6 +26,7 @@ MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketH
     : self_(context.id),
       packet_handler_(std::move(packet_handler)),
       management_handler_(config.answer_management_request),
+      extension_(config.extension),
       random_(mix_seed(static_cast<std::uint64_t>(context.boot_id), 7)),
       links_(context, config, *this),
       routing_table_(context.id),
@@ -32,10 +36,16 @@ MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketH
 
 void MeshNode::handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) {
   socket_delay_ = std::max(socket_delay_, now - arrival_time);
+  if (extension_ && !frame.empty() && frame.front() == kUnkeyedFrameMarker)
+    return extension_->handle_unkeyed_frame(now, frame);
   if (links_.handle_frame(now, arrival_time, frame)) beacon_scheduler_.record_reception(now);
 }
 
 void MeshNode::handle_data(MonotonicTime now, MonotonicTime arrival_time, const Neighbor& sender, DataFrame& frame) {
+  if (frame.header.kind == PacketKind::kNeighbor) {
+    if (extension_) extension_->handle_neighbor_packet(now, sender.id, frame.payload);
+    return;
+  }
   if (duplicate_filter_.check_and_insert(now, frame)) {
     ++counters_.duplicate;
     return;
@@ -167,7 +177,8 @@ MonotonicTime MeshNode::send_batch(MonotonicTime now) {
   }
   forwarder_.send_feedback_packets(now);
   const MonotonicTime request_time = request_sequences(now);
-  return std::min({request_time, beacon_scheduler_.get_deadline(now), forwarder_.finish_batch(now)});
+  const MonotonicTime extension_time = poll_extension(now);
+  return std::min({request_time, extension_time, beacon_scheduler_.get_deadline(now), forwarder_.finish_batch(now)});
 }
 
 Duration MeshNode::get_queue_delay(MonotonicTime now) const {
@@ -183,7 +194,11 @@ Advertisement MeshNode::make_advertisement(MonotonicTime now, const Neighbor* re
   // Nothing is routed through a camera.
   if (self_.role == Role::kCamera) return {};
   const RoutingTable::Routes& routes = routing_table_.get_routes();
-  return {get_queue_delay(now), {routes.begin(), routes.end()}, prices_.compute_reception_price(receiver)};
+  Advertisement result{get_queue_delay(now), {routes.begin(), routes.end()}, prices_.compute_reception_price(receiver)};
+  if (!is_draining_) return result;
+  for (RouteAdvertisement& route : result.routes)
+    route.distance_m = std::min(route.distance_m + kDrainPenaltyM, kInfiniteDistance);
+  return result;
 }
 
 void MeshNode::retract_gateway(GatewayId gateway) {

@@ -44,6 +44,7 @@ class MeshNode : public Node, private LinkLayer::Listener {
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const { return beacon_scheduler_.is_radio_working(now); }
 
  private:
+  class ExtensionPort;
   struct Counters {
     std::uint64_t duplicate = 0;
     std::uint64_t dropped_hop_limit = 0;
@@ -60,10 +61,13 @@ class MeshNode : public Node, private LinkLayer::Listener {
   MonotonicTime update_routes(MonotonicTime now);
   MonotonicTime request_sequences(MonotonicTime now);
   MonotonicTime send_batch(MonotonicTime now);
+  MonotonicTime poll_extension(MonotonicTime now);
 
   NodeId self_;
   PacketHandler packet_handler_;
   decltype(MeshConfig::answer_management_request) management_handler_;
+  MeshExtension* extension_;
+  bool is_draining_ = false;
   Random random_;
   LinkLayer links_;
   RoutingTable routing_table_;

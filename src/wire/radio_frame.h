@@ -49,7 +49,7 @@ constexpr LinkTicks subtract_link_times(LinkTime later, LinkTime earlier) {
   return LinkTicks{static_cast<std::int64_t>(later - earlier)};
 }
 
-// Relays forward the 7 unassigned values toward the gateway like video, so a later release can add kinds.
+// Relays forward the 6 unassigned values toward the gateway like video, so a later release can add kinds.
 enum class PacketKind : std::uint8_t {
   kVideo,
   kBackfill,
@@ -59,7 +59,9 @@ enum class PacketKind : std::uint8_t {
   kSequenceRequest,
   kSteeringReport,
   kManagementRequest,
-  kManagementReply
+  kManagementReply,
+  // Crosses one link, without retries; see MeshExtension.
+  kNeighbor
 };
 
 // Whether it travels from a gateway to its endpoint.
