@@ -40,11 +40,12 @@ void ArchiveServer::Environment::report_error(MonotonicTime now, const std::exce
 ArchiveServer::ArchiveServer(MonotonicTime now, Environment& environment, bool is_index_discarded)
     : environment_(environment),
       storage_(now, environment.files, environment.config, is_index_discarded),
-      hold_server_(environment.context, environment.links, storage_.get_holds()),
+      hold_server_(environment.context, environment.links, storage_.get_holds(), environment.files.get_disks()),
       repair_pacer_(now, environment.files.get_disks().has_footage_disks()),
       repair_fetcher_(environment.links, storage_, repair_pacer_),
       reconciler_(now, environment.context.id.index, environment.links, storage_, repair_fetcher_),
-      fetch_server_(*environment.context.network, storage_) {}
+      fetch_server_(*environment.context.network, storage_),
+      timeline_server_(*environment.context.network, storage_) {}
 
 bool ArchiveServer::try_io(MonotonicTime now, const std::function<void()>& operation, bool is_commit) {
   try {
@@ -70,11 +71,14 @@ void ArchiveServer::reset_connection(MonotonicTime now, NodeId peer) {
 void ArchiveServer::handle_connected(MonotonicTime now, NodeId peer) {
   handle_disconnected(peer);
   if (peer.role == Role::kArchive) hold_server_.send_holds(peer, 0);
-  if (peer.role == Role::kGateway && storage_.is_index_complete()) report_epochs(now, peer);
+  if (peer.role == Role::kGateway) gateways_without_epochs_.insert(peer);
+  report_epochs(now);
 }
 
 void ArchiveServer::handle_disconnected(NodeId peer) {
   fetch_server_.remove_peer(peer);
+  timeline_server_.remove_peer(peer);
+  gateways_without_epochs_.erase(peer);
   gateway_monitor_.remove_gateway(peer);
   pending_acks_.erase(peer);
   committing_acks_.erase(peer);
@@ -96,9 +100,17 @@ void ArchiveServer::update_placement_conflict() {
   reconciler_.set_placement_conflict(other.has_value());
 }
 
-void ArchiveServer::report_epochs(MonotonicTime now, NodeId gateway) {
-  if (!try_io(now, [&] { send_message(gateway, EpochReport{storage_.get_store().list_highest_epochs()}); })) {
-    reset_connection(now, gateway);
+Coverage ArchiveServer::get_coverage(CameraId camera) const {
+  return {reconciler_.is_reconciled(camera), storage_.is_index_complete() &&
+                                                 !environment_.files.get_disks().has_offline_disk() &&
+                                                 !reconciler_.has_placement_conflict()};
+}
+
+void ArchiveServer::report_epochs(MonotonicTime now) {
+  if (!storage_.is_index_complete() || storage_.get_index().is_busy()) return;
+  for (const NodeId gateway : std::exchange(gateways_without_epochs_, {})) {
+    if (!try_io(now, [&] { send_message(gateway, EpochReport{storage_.get_store().list_highest_epochs()}); }))
+      reset_connection(now, gateway);
   }
 }
 
@@ -183,17 +195,6 @@ bool ArchiveServer::dispatch_hold_message(NodeId peer, const ArchiveMessage& mes
 }
 
 bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
-  storage_.get_store().take_unreadable_file();
-  const auto send_reply = [&](auto reply, CameraId camera, TimeRange times) {
-    if (storage_.get_index().has_expired_after(camera, times.begin)) send_message(peer, ExpiryNotice{reply.exchange});
-    // Blocks that could not be listed are no gap.
-    if (!storage_.get_store().take_unreadable_file())
-      reply.coverage = {reconciler_.is_reconciled(camera), storage_.is_index_complete() &&
-                                                               !environment_.files.get_disks().has_offline_disk() &&
-                                                               !reconciler_.has_placement_conflict()};
-    send_message(peer, std::move(reply));
-    return true;
-  };
   if (const auto* request = std::get_if<StoreRequest>(&message)) return store_block(now, peer, *request);
   if (const auto* report = std::get_if<CameraClockReport>(&message)) {
     for (const CameraClockSample& sample : report->samples) environment_.camera_clocks.add_sample(now, sample);
@@ -205,14 +206,21 @@ bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, con
     update_placement_conflict();
     return true;
   }
-  if (const auto* request = std::get_if<ListRequest>(&message)) {
-    return send_reply(list_blocks(storage_, *request), request->camera, request->times);
+  if (const auto* request = std::get_if<TimelineRequest>(&message)) {
+    if (!timeline_server_.add_request(peer, *request)) reset_connection(now, peer);
+    return true;
   }
-  const auto* request = std::get_if<TimelineRequest>(&message);
+  const auto* request = std::get_if<ListRequest>(&message);
   if (request == nullptr) return false;
-  TimelineReply reply = list_footage(storage_, *request);
-  send_message(peer, list_estimates(storage_, *request, reply));
-  return send_reply(std::move(reply), request->camera, request->times);
+  storage_.get_index().require_idle();
+  storage_.get_store().take_unreadable_file();
+  ListReply reply = list_blocks(storage_, *request);
+  if (storage_.get_index()->has_expired_after(request->camera, request->times.begin))
+    send_message(peer, ExpiryNotice{reply.exchange});
+  // Blocks that could not be listed are no gap.
+  if (!storage_.get_store().take_unreadable_file()) reply.coverage = get_coverage(request->camera);
+  send_message(peer, std::move(reply));
+  return true;
 }
 
 bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const ArchiveMessage& message) {
@@ -221,6 +229,7 @@ bool ArchiveServer::dispatch_peer_message(MonotonicTime now, NodeId peer, const 
     return true;
   }
   if (const auto* request = std::get_if<InventoryRequest>(&message)) {
+    storage_.get_index().require_idle();
     send_message(peer, list_inventory(storage_, now, *request, peer.index, environment_.links.get_placement()));
     return true;
   }
@@ -259,6 +268,7 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
     return is_intact;
   }
 
+  if (storage_.get_index().may_contain(key)) storage_.get_index().require_idle();
   BlockStore& store = storage_.get_store();
   std::optional<StoredBlock> existing = store.find_first_block(key.camera, {key.number, key.number + 1});
   if (existing && !store.read_media(*existing)) existing.reset();
@@ -278,12 +288,15 @@ bool ArchiveServer::store_block(MonotonicTime now, NodeId gateway, const StoreRe
 
 MonotonicTime ArchiveServer::poll(MonotonicTime now) {
   update_placement_conflict();
+  timeline_server_.finish_query();
+  report_epochs(now);
   resume_requests(now);
   finish_commit(now);
   if (now >= get_commit_deadline()) start_commit(now);
   MonotonicTime deadline = run_background_work(now);
   repair_pacer_.update_rate(now, get_lag(now));
   try_io(now, [&] { deadline = std::min(deadline, reconciler_.poll(now, gateway_monitor_.get_drained_time(now))); });
+  timeline_server_.start_query([&](CameraId camera) { return get_coverage(camera); });
   return std::max(now, std::min(deadline, get_commit_deadline()));
 }
 
@@ -342,7 +355,7 @@ void ArchiveServer::report_durable(BlockKey key) const {
 MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
   MonotonicTime deadline = kNever;
   const bool is_overloaded = get_lag(now) > kOverloadLag;
-  const std::vector<NodeId> readers = fetch_server_.list_waiting_peers();
+  const auto readers = storage_.get_index().is_busy() ? std::vector<NodeId>() : fetch_server_.list_waiting_peers();
   for (const NodeId peer : readers) {
     const std::size_t step_bytes = is_overloaded ? 1 : kReadStepBytes / readers.size();
     if (!try_io(now, [&] { deadline = std::min(deadline, fetch_server_.serve_peer(now, peer, step_bytes)); })) {
@@ -365,9 +378,8 @@ MonotonicTime ArchiveServer::run_background_work(MonotonicTime now) {
   const std::vector<BlockKey> refilled_keys = storage_.get_refill_writer().take_published_keys();
   for (const BlockKey& key : refilled_keys) report_durable(key);
   reconciler_.announce_blocks(refilled_keys);
-  if (!was_index_complete && storage_.is_index_complete()) {
-    for (const NodeId gateway : std::set(environment_.gateways)) report_epochs(now, gateway);
-  }
+  if (!was_index_complete) gateways_without_epochs_ = environment_.gateways;
+  report_epochs(now);
   return deadline;
 }
 

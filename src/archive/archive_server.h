@@ -7,6 +7,7 @@
 #include "archive/gateway_monitor.h"
 #include "archive/hold_server.h"
 #include "archive/reconciler.h"
+#include "archive/timeline_server.h"
 
 namespace ridgeline::archive {
 
@@ -67,6 +68,7 @@ class ArchiveServer {
 
   bool dispatch_hold_message(NodeId peer, const ArchiveMessage& message);
   void update_placement_conflict();
+  [[nodiscard]] Coverage get_coverage(CameraId camera) const;
 
   [[nodiscard]] bool is_writable() const { return can_commit_ && storage_.has_room(); }
   // Whether this node is retiring, and every other has copied its footage.
@@ -82,7 +84,7 @@ class ArchiveServer {
   // Does nothing while the commit runs.
   void finish_commit(MonotonicTime now);
   MonotonicTime run_background_work(MonotonicTime now);
-  void report_epochs(MonotonicTime now, NodeId gateway);
+  void report_epochs(MonotonicTime now);
   void send_message(NodeId peer, const ArchiveMessage& message);
   void reset_connection(MonotonicTime now, NodeId peer);
   // Returns false if `operation` throws an I/O error.
@@ -96,12 +98,15 @@ class ArchiveServer {
   RepairFetcher repair_fetcher_;
   Reconciler reconciler_;
   FetchServer fetch_server_;
+  TimelineServer timeline_server_;
   // The blocks to acknowledge after the next commit, and after the running one.
   std::map<NodeId, std::vector<StoreAck>> pending_acks_;
   std::map<NodeId, std::vector<StoreAck>> committing_acks_;
   // Listings, and blocks that are compared with a stored copy.
   std::list<Request> waiting_requests_;
   std::set<NodeId> gateways_with_other_placement_;
+  // Those that are owed an EpochReport.
+  std::set<NodeId> gateways_without_epochs_;
   // The version of Environment::camera_clocks that each gateway has.
   std::map<NodeId, std::uint64_t> sent_clock_versions_;
   MonotonicTime next_commit_time_ = kDistantPast;

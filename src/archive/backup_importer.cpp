@@ -77,7 +77,8 @@ void BackupImporter::import_holds(std::span<const Disk> backup) {
         fmt::format("the node's file \"{}\" is damaged, so the backup's holds cannot be added; delete that file first",
                     kHoldFileName));
   }
-  holds.save_changes();
+  if (const std::optional<SharedBytes> content = holds.take_changes())
+    HoldStore::write_file(files_.get_disks().get_file_system(kDataDirectory), *content);
 }
 
 MonotonicTime BackupImporter::poll(MonotonicTime now) {

@@ -49,17 +49,18 @@ std::optional<StoredBlock> BlockStore::find_first_block(CameraId camera, BlockRa
 
 std::optional<Extent> BlockStore::find_first_extent(CameraId camera, BlockRange blocks, TimeRange times,
                                                     TimeRange skipped) {
-  if (last_extent_change_count_ == index_.get_change_count() && last_extent_.camera == camera &&
+  if (!index_.may_contain({camera, blocks.begin})) return std::nullopt;
+  if (last_extent_change_count_ == index_->get_change_count() && last_extent_.camera == camera &&
       last_extent_.blocks.begin <= blocks.begin && last_extent_.blocks.overlaps(blocks) &&
       is_selected(last_extent_, times, skipped)) {
     return last_extent_;
   }
   std::optional<Extent> first;
-  index_.visit_extents(camera, blocks, [&](const Extent& extent) {
+  index_->visit_extents(camera, blocks, [&](const Extent& extent) {
     if (is_selected(extent, times, skipped)) first = last_extent_ = extent;
     return !first;
   });
-  if (first) last_extent_change_count_ = index_.get_change_count();
+  if (first) last_extent_change_count_ = index_->get_change_count();
   return first;
 }
 
@@ -72,7 +73,7 @@ std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent
       return StoredBlock{*entry, extent.file};
     }
   }
-  index_.replace_extent(extent, {});
+  index_->replace_extent(extent, {});
   report_loss(extent.camera, extent.blocks);
   return std::nullopt;
 }
@@ -121,7 +122,7 @@ std::size_t BlockStore::prefetch_media(CameraId camera, std::vector<BlockRange>&
 
 void BlockStore::prefetch_directories(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped,
                                       Duration stride, std::size_t max_count) {
-  index_.visit_extents(camera, blocks, [&](const Extent& extent) {
+  index_->visit_extents(camera, blocks, [&](const Extent& extent) {
     if (!is_selected(extent, times, skipped) || !files_.has_file(extent.file)) return true;
     cache_.prefetch_directory(extent.file, extent.record_offset);
     if (stride > 0s) {
@@ -135,7 +136,7 @@ void BlockStore::prefetch_directories(CameraId camera, BlockRange blocks, TimeRa
 
 void BlockStore::read_ahead(BlockKey key) {
   int record_count = 0;
-  index_.visit_extents(key.camera, BlockRange{key.number}, [&](const Extent& extent) {
+  index_->visit_extents(key.camera, BlockRange{key.number}, [&](const Extent& extent) {
     if (files_.has_file(extent.file)) cache_.read_record_ahead(extent.file, extent.record_offset);
     return ++record_count < kReadAheadRecordCount;
   });
@@ -174,7 +175,7 @@ void BlockStore::remove_damaged_block(const StoredBlock& block) {
   const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {}, kNoTimes);
   const auto record = extent && extent->file == block.file ? load_directory(*extent).value_or(nullptr) : nullptr;
   log_.remove_block(block);
-  if (record != nullptr) index_.replace_extent(*extent, split_extent(*extent, *record, key.number));
+  if (record != nullptr) index_->replace_extent(*extent, split_extent(*extent, *record, key.number));
   report_loss(key.camera, damaged);
 }
 
@@ -196,12 +197,12 @@ std::optional<BlockRange> BlockStore::find_first_run(CameraId camera, BlockRange
     logged = {logged ? logged->begin : number, number + 1};
   }
   if (logged) blocks.end = logged->begin;
-  if (!index_.lacks_runs() && !(skips_read_errors && cameras_with_read_errors_.contains(camera))) {
-    const std::optional<BlockRange> run = index_.find_first_run(camera, blocks);
+  if (!index_->lacks_runs() && !(skips_read_errors && cameras_with_read_errors_.contains(camera))) {
+    const std::optional<BlockRange> run = index_->find_first_run(camera, blocks);
     return run ? BlockRange{std::max(run->begin, blocks.begin), std::min(run->end, blocks.end)} : logged;
   }
   std::optional<BlockRange> indexed;
-  index_.visit_extents(camera, blocks, [&](const Extent& extent) {
+  index_->visit_extents(camera, blocks, [&](const Extent& extent) {
     if (indexed && indexed->end != extent.blocks.begin) return false;
     if (skips_read_errors && read_errors_.contains({extent.file, extent.record_offset})) return !indexed;
     indexed = {indexed ? indexed->begin : std::max(blocks.begin, extent.blocks.begin),
@@ -213,12 +214,12 @@ std::optional<BlockRange> BlockStore::find_first_run(CameraId camera, BlockRange
 
 std::optional<StorageTime> BlockStore::estimate_stored_at(BlockKey key) {
   const auto logged = log_.get_blocks().find(key);
-  return logged != log_.get_blocks().end() ? logged->second.entry.stored_at : index_.find_newest_stored_at(key);
+  return logged != log_.get_blocks().end() ? logged->second.entry.stored_at : index_->find_newest_stored_at(key);
 }
 
 BlockRange BlockStore::find_block_bounds(CameraId camera, TimeRange times) {
   if (times == TimeRange{}) return {};
-  BlockRange bounds = index_.find_block_bounds(camera, times);
+  BlockRange bounds = index_->find_block_bounds(camera, times);
   for (const Extent& extent : list_log_extents(camera)) {
     if (extent.times.overlaps(times)) bounds = compute_hull(bounds, extent.blocks);
   }
@@ -236,7 +237,7 @@ std::vector<Extent> BlockStore::list_log_extents(CameraId camera) const {
 }
 
 std::optional<CameraId> BlockStore::find_next_camera(CameraId camera) {
-  const std::optional<CameraId> indexed = index_.find_next_camera(camera);
+  const std::optional<CameraId> indexed = index_->find_next_camera(camera);
   const auto logged = log_.get_blocks().lower_bound({camera, 0});
   if (logged == log_.get_blocks().end()) return indexed;
   return std::min(logged->first.camera, indexed.value_or(logged->first.camera));
@@ -244,9 +245,9 @@ std::optional<CameraId> BlockStore::find_next_camera(CameraId camera) {
 
 std::vector<CameraEpoch> BlockStore::list_highest_epochs() {
   std::map<CameraId, std::uint32_t> highest;
-  for (const auto& [camera, epoch] : index_.list_expired_epochs()) highest[camera] = epoch;
+  for (const auto& [camera, epoch] : index_->list_expired_epochs()) highest[camera] = epoch;
   for (auto camera = find_next_camera(0); camera && *camera <= kMaxNodeIndex; camera = find_next_camera(*camera + 1)) {
-    BlockNumber last = index_.find_last_block(*camera);
+    BlockNumber last = index_->find_last_block(*camera);
     auto logged = log_.get_blocks().lower_bound({*camera, kEndBlockNumber});
     if (logged != log_.get_blocks().begin() && (--logged)->first.camera == *camera) {
       last = std::max(last, logged->first.number);

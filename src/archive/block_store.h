@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "archive/extent_index.h"
+#include "archive/index_queue.h"
 #include "archive/read_cache.h"
 
 namespace ridgeline::archive {
@@ -12,7 +12,7 @@ namespace ridgeline::archive {
 // throw like SqliteDatabase's, and those that need a data file also throw ReadPending.
 class BlockStore {
  public:
-  BlockStore(DataFiles& files, SegmentLog& log, ExtentIndex& index) : files_(files), log_(log), index_(index) {}
+  BlockStore(DataFiles& files, SegmentLog& log, IndexQueue& index) : files_(files), log_(log), index_(index) {}
 
   // The first block in `blocks`. May skip blocks that do not overlap `times`, or that start in `skipped`.
   std::optional<StoredBlock> find_first_block(CameraId camera, BlockRange blocks, TimeRange times = {},
@@ -68,7 +68,7 @@ class BlockStore {
 
   DataFiles& files_;
   SegmentLog& log_;
-  ExtentIndex& index_;
+  IndexQueue& index_;
   ReadCache cache_{files_};
   // Spares a query per block. Valid for this ExtentIndex::get_change_count().
   Extent last_extent_{.blocks = {0, 0}};

@@ -15,6 +15,9 @@ namespace {
 
 constexpr int kChecksumBytes = 8;
 constexpr int kMinPageBytes = 512;
+// About 3 ms of a SATA SSD each. The pages of the database are scattered, and those of its log consecutive.
+constexpr int kMaxUnsyncedPageCount = 32;
+constexpr int kMaxUnsyncedLogPageCount = 384;
 // The byte of the database header that tells how many bytes of each page SQLite leaves unused.
 constexpr int kReservedSizeOffset = 20;
 
@@ -23,6 +26,7 @@ struct FileState : sqlite3_io_methods {
   const sqlite3_io_methods* base = nullptr;
   // Until the header says otherwise. VACUUM writes the header of a large new file after other pages.
   bool has_checksums = true;
+  int unsynced_page_count = 0;
   // For a write-ahead log: the checksums of the pages that this connection has written, by offset and size. SQLite
   // verifies a log only when it recovers it.
   std::map<std::pair<sqlite3_int64, int>, std::uint64_t> log_checksums;
@@ -44,6 +48,16 @@ std::uint64_t compute_page_checksum(ByteView page, sqlite3_int64 offset) {
   return XXH3_64bits_withSeed(page.data(), page.size() - kChecksumBytes, static_cast<std::uint64_t>(offset));
 }
 
+int sync_file(sqlite3_file* file, int flags) {
+  get_state(file).unsynced_page_count = 0;
+  return get_state(file).base->xSync(file, flags);
+}
+
+// Call after writing a page. A sync queues all dirty pages at once, and the log's commits wait behind them.
+int limit_unsynced_writes(sqlite3_file* file, int max_page_count) {
+  return ++get_state(file).unsynced_page_count < max_page_count ? SQLITE_OK : sync_file(file, SQLITE_SYNC_NORMAL);
+}
+
 int read_page(sqlite3_file* file, void* buffer, int size_bytes, sqlite3_int64 offset) {
   FileState& state = get_state(file);
   const int result = state.base->xRead(file, buffer, size_bytes, offset);
@@ -59,7 +73,8 @@ int write_page(sqlite3_file* file, const void* buffer, int size_bytes, sqlite3_i
   if (!inspect_page(state, page, offset)) return state.base->xWrite(file, buffer, size_bytes, offset);
   Bytes copy(page.begin(), page.end());
   boost::endian::store_little_u64(&copy[copy.size() - kChecksumBytes], compute_page_checksum(page, offset));
-  return state.base->xWrite(file, copy.data(), size_bytes, offset);
+  const int result = state.base->xWrite(file, copy.data(), size_bytes, offset);
+  return result == SQLITE_OK ? limit_unsynced_writes(file, kMaxUnsyncedPageCount) : result;
 }
 
 int read_log(sqlite3_file* file, void* buffer, int size_bytes, sqlite3_int64 offset) {
@@ -72,9 +87,10 @@ int read_log(sqlite3_file* file, void* buffer, int size_bytes, sqlite3_int64 off
 
 int write_log(sqlite3_file* file, const void* buffer, int size_bytes, sqlite3_int64 offset) {
   FileState& state = get_state(file);
-  if (size_bytes >= kMinPageBytes)
-    state.log_checksums[{offset, size_bytes}] = XXH3_64bits(buffer, static_cast<std::size_t>(size_bytes));
-  return state.base->xWrite(file, buffer, size_bytes, offset);
+  const int result = state.base->xWrite(file, buffer, size_bytes, offset);
+  if (size_bytes < kMinPageBytes) return result;
+  state.log_checksums[{offset, size_bytes}] = XXH3_64bits(buffer, static_cast<std::size_t>(size_bytes));
+  return result == SQLITE_OK ? limit_unsynced_writes(file, kMaxUnsyncedLogPageCount) : result;
 }
 
 int close_file(sqlite3_file* file) {
@@ -99,6 +115,7 @@ int open_file(sqlite3_vfs* /*vfs*/, const char* name, sqlite3_file* file, int fl
   const bool is_log = (flags & SQLITE_OPEN_WAL) != 0;
   state->xRead = is_log ? read_log : read_page;
   state->xWrite = is_log ? write_log : write_page;
+  state->xSync = sync_file;
   state->xClose = close_file;
   file->pMethods = state;
   return SQLITE_OK;

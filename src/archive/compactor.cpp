@@ -181,7 +181,7 @@ void Compactor::publish_file(const Output& output) {
     if (copy.is_intact) add_to_extents(extents, copy.source.entry, file.number, copy.record_offset);
   }
   files_.mark_published(file.number);
-  index_.add_file(file, extents);
+  index_.add_file(file, std::move(extents));
   for (const ChunkWriter::BlockCopy& copy : output.writer->get_copies()) log_.remove_block(copy.source);
   written_bytes_ += file.size_bytes;
 }

@@ -15,7 +15,7 @@ class Compactor {
  public:
   // Blocks whose ages differ by more than `max_age_spread` go to different files, so that old footage copied from a
   // peer does not stay as long as the live footage that arrived with it.
-  Compactor(DataFiles& files, SegmentLog& log, ExtentIndex& index, BlockStore& store, Duration max_age_spread)
+  Compactor(DataFiles& files, SegmentLog& log, IndexQueue& index, BlockStore& store, Duration max_age_spread)
       : files_(files), log_(log), index_(index), store_(store), max_age_spread_(max_age_spread) {}
 
   void handle_commit(std::size_t size_bytes);
@@ -54,7 +54,7 @@ class Compactor {
 
   DataFiles& files_;
   SegmentLog& log_;
-  ExtentIndex& index_;
+  IndexQueue& index_;
   BlockStore& store_;
   Duration max_age_spread_;
   std::list<Output> outputs_;

@@ -177,8 +177,10 @@ void DataFiles::require_persistent_errors(FileNumber number) {
   if (error == read_errors_.end()) return;
   if (now_ >= error->second.time + kReadErrorGracePeriod) {
     // The errors would have taken a failed footage disk offline.
-    if (get_disk(number) != kDataDirectory || !is_disk_offline()) return;
-    error->second.time = now_;
+    const bool is_online = get_disk(number) != kDataDirectory || !is_disk_offline();
+    // This read may have failed in an outage that has ended since, so only the next one counts.
+    if (std::exchange(error->second.is_final_attempt, is_online) && is_online) return;
+    if (!is_online) error->second.time = now_;
   }
   throw std::system_error(EIO, std::generic_category(), "read " + get_name(number));
 }

@@ -101,6 +101,7 @@ class DataFiles {
   struct ReadError {
     MonotonicTime time;
     std::uint64_t offset = 0;
+    bool is_final_attempt = false;
   };
 
   void apply_changes(const std::vector<DiskSet::Change>& changes);

@@ -107,6 +107,9 @@ std::vector<DiskSet::Change> DiskSet::poll(MonotonicTime now) {
     if (states_[disk].check && states_[disk].check->is_done) finish_check(disk, changes);
     if (states_[disk].is_online && states_[disk].mount_generation != get_file_system(disk).get_mount_generation())
       set_offline(disk, "it has been unmounted", changes);
+    if (DiskTaskPointer<>& write = states_[disk].identity_write;
+        write && write->is_done && std::exchange(write, nullptr)->error)
+      set_offline(disk, "its file " + identity_ + " cannot be written", changes);
     if (states_[disk].is_stalled) set_offline(disk, "its reads do not complete", changes);
   }
   return changes;
@@ -138,7 +141,9 @@ void DiskSet::start_check(State& state) {
                                   CheckResult result{.free_bytes = file_system.get_free_bytes()};
                                   result.mount_generation = file_system.get_mount_generation();
                                   if (probes) result.is_writable = test_writing(file_system);
-                                  if (is_attaching) result.names = file_system.list_files();
+                                  if (!is_attaching) return result;
+                                  result.names = file_system.list_files();
+                                  result.hold_copy = HoldStore::read_copy(file_system);
                                   return result;
                                 });
 }
@@ -198,11 +203,15 @@ void DiskSet::finish_check(DiskIndex disk, std::vector<Change>& changes) {
     verify_files(*result.names);
     state.mount_generation = result.mount_generation;
     state.is_writable = result.is_writable.value();
-    // Once per disk, which has just been probed.
     if (const std::string identity = find_identity(*result.names); identity != identity_ && state.is_writable) {
-      if (!identity.empty()) state.disk.file_system->remove_file(identity);
-      write_identity(*state.disk.file_system, identity_);
+      const auto write = [identity, new_identity = identity_](FileSystem& file_system) {
+        if (!identity.empty()) file_system.remove_file(identity);
+        write_identity(file_system, new_identity);
+        return std::monostate();
+      };
+      state.identity_write = start_task(disk, IoClass::kBackground, write);
     }
+    state.hold_copy = std::move(result.hold_copy);
     if (!std::exchange(state.error, "").empty())
       spdlog::info("{}: disk {} is online", to_string(node_), state.disk.name);
     state.is_online = true;
@@ -271,7 +280,10 @@ std::vector<DiskIndex> DiskSet::select_disks(std::uint64_t size_bytes) {
   const auto is_unsuitable = [&](const State& state) {
     return state.free_bytes < 3 * size_bytes / (2 * disks.size()) || now_ < state.exclusion_end_time;
   };
+  const std::vector<DiskIndex> stripe = disks;
   while (disks.size() > 1 && is_unsuitable(states_[disks.back()])) disks.pop_back();
+  // No disk has room for everything, but any share that fits makes the rest smaller.
+  if (disks.size() == 1 && states_[disks.front()].free_bytes < size_bytes) disks = stripe;
   for (const DiskIndex disk : disks) states_[disk].last_selection = ++selection_count_;
   return disks;
 }

@@ -68,6 +68,8 @@ class DiskSet {
   [[nodiscard]] DiskIndex count_online_footage_disks() const;
   [[nodiscard]] bool has_offline_disk() const { return count_online_footage_disks() + 1 < get_count(); }
   [[nodiscard]] FileSystem& get_file_system(DiskIndex disk) const { return *states_[disk].disk.file_system; }
+  // HoldStore::read_copy(), as of when the disk came online.
+  [[nodiscard]] const SharedBytes& get_hold_copy(DiskIndex disk) const { return states_[disk].hold_copy; }
   // Of the writable footage disks, as of their last checks.
   [[nodiscard]] std::uint64_t get_footage_free_bytes() const;
   // Leaves `used_bytes` to the caller.
@@ -83,8 +85,9 @@ class DiskSet {
     std::uint64_t free_bytes = 0;
     // Empty without a probe.
     std::optional<bool> is_writable;
-    // Only for a disk that is offline.
+    // These two are only for a disk that is offline.
     std::optional<std::vector<std::string>> names;
+    SharedBytes hold_copy;
   };
   struct State {
     Disk disk;
@@ -97,6 +100,9 @@ class DiskSet {
 
     DiskTaskPointer<CheckResult> check;
     MonotonicTime next_check_time = kDistantPast;
+    // Precedes any write of footage, in the same queue.
+    DiskTaskPointer<> identity_write;
+    SharedBytes hold_copy;
     bool needs_probe = false;
     bool is_online = false;
     bool is_writable = false;

@@ -162,23 +162,11 @@ void ExtentIndex::add_file(const ChunkFile& file, std::span<const Extent> extent
   });
 }
 
-void ExtentIndex::remove_file(FileNumber number) {
-  database_.run_transaction([&] { delete_file_rows(number); });
-}
-
-// Each extent is on pages of its own, and the node waits while a checkpoint writes them.
-bool ExtentIndex::remove_file_part(FileNumber number) {
-  constexpr std::size_t kMaxExtentCount = 32;
-  const std::vector<Extent> extents = list_file_extents(number);
-  if (extents.size() <= kMaxExtentCount) {
-    remove_file(number);
-    return true;
-  }
+void ExtentIndex::remove_files(std::span<const FileNumber> numbers) {
+  if (numbers.empty()) return;
   database_.run_transaction([&] {
-    database_.execute("UPDATE files SET has_unchecked_dates = 1 WHERE number = ?", {number});
-    for (const Extent& extent : std::span(extents).first(kMaxExtentCount)) delete_extent(extent);
+    for (const FileNumber number : numbers) delete_file_rows(number);
   });
-  return false;
 }
 
 void ExtentIndex::expire_file(FileNumber number, ExpiryLimit limit) {
@@ -243,7 +231,7 @@ void ExtentIndex::remove_unchecked_files() {
     numbers.push_back(row[0]);
     return true;
   });
-  for (const FileNumber number : numbers) remove_file(number);
+  remove_files(numbers);
 }
 
 std::optional<StorageTime> ExtentIndex::find_newest_stored_at(BlockKey key) {

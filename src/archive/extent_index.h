@@ -48,10 +48,7 @@ class ExtentIndex {
 
   // Where `extents` overlap existing ones, they replace them.
   void add_file(const ChunkFile& file, std::span<const Extent> extents);
-  void remove_file(FileNumber number);
-  // Removes a few of the file's extents, and with the last ones the file, in which case it returns true. Until then,
-  // the file counts as unchecked.
-  bool remove_file_part(FileNumber number);
+  void remove_files(std::span<const FileNumber> numbers);
   // Removes the file, and records how far each camera's epochs have expired.
   void expire_file(FileNumber number, ExpiryLimit limit);
   // The blocks that expired under a shorter retention period than `max_age` no longer count as expired. Returns whether
@@ -71,7 +68,7 @@ class ExtentIndex {
   SqliteDatabase& get_database() { return database_; }
 
   std::vector<ChunkFile> list_files();
-  // Removes the files that are partly removed, or that 0.8.0 has not yet searched for estimated dates.
+  // Removes the files that 0.8.0 has not yet searched for estimated dates.
   void remove_unchecked_files();
   std::optional<ChunkFile> find_oldest_file();
   // The `newest_stored_at` of the oldest file that is not held, and has at most `size_bytes` in such files after it.

@@ -36,7 +36,7 @@ std::optional<std::uint64_t> HeldSizeMeter::measure_bytes() {
 
 void HeldSizeMeter::queue_unmeasured_files() {
   std::map<FileNumber, std::uint64_t> listed_bytes;
-  for (const ChunkFile& file : index_.list_files()) {
+  for (const ChunkFile& file : index_->list_files()) {
     if (const auto measured = file_bytes_.find(file.number); measured != file_bytes_.end()) {
       listed_bytes.insert(*measured);
     } else {
@@ -61,7 +61,7 @@ std::uint64_t HeldSizeMeter::measure_file(const ChunkFile& file) {
     std::uint64_t total = 0;
   };
   std::map<std::uint64_t, BlockCounts> records;
-  for (const Extent& extent : index_.list_file_extents(file.number)) {
+  for (const Extent& extent : index_->list_file_extents(file.number)) {
     BlockCounts& counts = records[extent.record_offset];
     counts.total += extent.blocks.end - extent.blocks.begin;
     if (is_held(extent.camera, extent.times)) counts.held += extent.blocks.end - extent.blocks.begin;

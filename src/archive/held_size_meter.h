@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "archive/extent_index.h"
 #include "archive/hold_store.h"
+#include "archive/index_queue.h"
 #include "archive/segment_log.h"
 
 namespace ridgeline::archive {
@@ -11,7 +11,7 @@ namespace ridgeline::archive {
 // Estimates the size of all held footage, wherever it is in the deletion order. Reads no data file.
 class HeldSizeMeter {
  public:
-  HeldSizeMeter(const SegmentLog& log, ExtentIndex& index, const HoldStore& holds)
+  HeldSizeMeter(const SegmentLog& log, IndexQueue& index, const HoldStore& holds)
       : log_(log), index_(index), holds_(holds) {}
 
   // Does a bounded step, and is empty if it needs another call.
@@ -24,7 +24,7 @@ class HeldSizeMeter {
   void queue_unmeasured_files();
 
   const SegmentLog& log_;
-  ExtentIndex& index_;
+  IndexQueue& index_;
   const HoldStore& holds_;
   // The members below are valid for this HoldStore::get_change_count().
   std::uint64_t hold_change_count_ = 0;

@@ -12,7 +12,7 @@ constexpr std::size_t kPrefetchBytes = std::size_t{4} << 20;
 
 void HoldKeeper::apply_releases(bool is_disk_full) {
   if (applied_release_count_ == holds_.get_release_count() && (is_disk_full || !has_skipped_files_)) return;
-  index_.unmark_held_files();
+  index_.start_task(&ExtentIndex::unmark_held_files);
   held_bytes_ = 0;
   has_skipped_files_ = false;
   applied_release_count_ = holds_.get_release_count();
@@ -24,7 +24,7 @@ bool HoldKeeper::is_held(const Extent& extent) const {
 }
 
 void HoldKeeper::keep_file(const ChunkFile& file) {
-  index_.mark_file_held(file.number);
+  index_.start_task([number = file.number](ExtentIndex& index) { index.mark_file_held(number); });
   held_bytes_ += file.size_bytes;
 }
 
@@ -55,7 +55,7 @@ HoldKeeper::Progress HoldKeeper::release_file(const ChunkFile& file, bool is_dis
 
 bool HoldKeeper::start_job(FileNumber file) {
   Job job{file, holds_.get_change_count(), {}, job_.last_copied_key};
-  const std::vector<Extent> extents = index_.list_file_extents(file);
+  const std::vector<Extent> extents = index_->list_file_extents(file);
   for (const Extent& extent : extents) {
     if (is_held(extent)) job.ranges.push_back({extent.camera, extent.blocks});
   }
@@ -86,7 +86,7 @@ std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now, Ex
   FileSystem& file_system = files_.get_disks().get_file_system(files_.get_disk(file.number));
   std::unique_ptr<File> handle;
   std::uint64_t end_offset = 0;
-  std::vector<Extent> extents = index_.list_file_extents(file.number);
+  std::vector<Extent> extents = index_->list_file_extents(file.number);
   // The end of each held record, by its offset.
   std::map<std::uint64_t, std::uint64_t> records;
   ChunkFile kept{.newest_stored_at = file.newest_stored_at};
@@ -117,7 +117,7 @@ std::uint64_t HoldKeeper::shrink_file(const ChunkFile& file, StorageTime now, Ex
 
   kept.number = files_.renumber_file(file.number, now);
   for (Extent& extent : extents) extent.file = kept.number;
-  index_.expire_file(file.number, limit);
+  index_.start_task([number = file.number, limit](ExtentIndex& index) { index.expire_file(number, limit); });
   index_.add_file(kept, extents);
   keep_file(kept);
   file_system.sync_directory();

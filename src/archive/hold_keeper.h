@@ -21,7 +21,7 @@ class HoldKeeper {
     kWait,
   };
 
-  HoldKeeper(DataFiles& files, SegmentLog& log, ExtentIndex& index, BlockStore& store, const HoldStore& holds)
+  HoldKeeper(DataFiles& files, SegmentLog& log, IndexQueue& index, BlockStore& store, const HoldStore& holds)
       : files_(files), log_(log), index_(index), store_(store), holds_(holds) {}
 
   // Makes the kept files candidates for deletion again: at boot, after a release, and once the disk has room for the
@@ -57,7 +57,7 @@ class HoldKeeper {
 
   DataFiles& files_;
   SegmentLog& log_;
-  ExtentIndex& index_;
+  IndexQueue& index_;
   BlockStore& store_;
   const HoldStore& holds_;
   Job job_;

@@ -13,9 +13,8 @@ void HoldMirror::poll() {
     if (disks.get_status(disk).is_online) online_disks.push_back(disk);
   }
   std::erase_if(merged_disks_, [&](DiskIndex disk) { return !std::ranges::binary_search(online_disks, disk); });
-  // This blocks, but only once, for a disk that has just passed its check.
   for (const DiskIndex disk : online_disks) {
-    if (merged_disks_.insert(disk).second) holds_.merge_copy(disks.get_file_system(disk));
+    if (merged_disks_.insert(disk).second) holds_.merge_copy(disks.get_hold_copy(disk).view());
   }
   change_counts_ = get_change_counts();
   if (online_disks.empty() || holds_.get_records().empty()) return;

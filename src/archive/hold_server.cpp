@@ -34,9 +34,28 @@ void HoldServer::send_holds(NodeId receiver, std::uint64_t exchange) {
 }
 
 void HoldServer::commit_changes() {
-  holds_.save_changes();
+  finish_write();
+  if (write_) return;
+  if (const std::optional<SharedBytes> content = holds_.take_changes()) {
+    write_ = disks_.start_task(kDataDirectory, IoClass::kBackground, [content](FileSystem& file_system) {
+      HoldStore::write_file(file_system, *content);
+      return std::monostate();
+    });
+  }
   if (holds_.is_damaged()) return;
-  for (const auto& [gateway, exchange] : std::exchange(pending_acks_, {})) send_end(gateway, exchange);
+  committing_acks_.merge(std::exchange(pending_acks_, {}));
+  finish_write();
+}
+
+// After an error, the acks wait for the next write.
+void HoldServer::finish_write() {
+  if (write_ && !write_->is_done) return;
+  if (const DiskTaskPointer<> write = std::exchange(write_, nullptr); write && write->error) {
+    holds_.mark_unsaved();
+    pending_acks_.merge(std::exchange(committing_acks_, {}));
+    std::rethrow_exception(write->error);
+  }
+  for (const auto& [gateway, exchange] : std::exchange(committing_acks_, {})) send_end(gateway, exchange);
 }
 
 void HoldServer::send_end(NodeId receiver, std::uint64_t exchange) {

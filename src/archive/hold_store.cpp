@@ -111,23 +111,27 @@ SharedBytes HoldStore::encode_records() const {
   return SharedBytes(std::move(content));
 }
 
-void HoldStore::merge_copy(FileSystem& footage_disk) try {
-  load_records(read_hold_file(footage_disk, kFootageDiskCopyName).view());
+SharedBytes HoldStore::read_copy(FileSystem& footage_disk) try {
+  return read_hold_file(footage_disk, kFootageDiskCopyName);
 } catch (const std::system_error&) {
   // The other disks have one too.
+  return {};
 }
 
 void HoldStore::write_copy(FileSystem& footage_disk, const SharedBytes& content) {
   replace_hold_file(footage_disk, kFootageDiskCopyName, content);
 }
 
-void HoldStore::save_changes() {
+std::optional<SharedBytes> HoldStore::take_changes() {
   if (is_damaged_ && is_unread_ && !load_files()) has_changes_ = true;
-  if (!has_changes_ || is_damaged_) return;
-  replace_hold_file(file_system_, std::string(kHoldFileName), encode_records());
-  has_changes_ = false;
+  if (is_damaged_ || !std::exchange(has_changes_, false)) return std::nullopt;
+  return encode_records();
+}
+
+void HoldStore::write_file(FileSystem& data_directory, const SharedBytes& content) {
+  replace_hold_file(data_directory, std::string(kHoldFileName), content);
   // A copy that stays only repeats these records.
-  for (const std::string& name : list_copy_names(file_system_)) file_system_.remove_file(name);
+  for (const std::string& name : list_copy_names(data_directory)) data_directory.remove_file(name);
 }
 
 std::vector<TimeRange> HoldStore::list_held_times(CameraId camera) const {

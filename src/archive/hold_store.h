@@ -26,11 +26,17 @@ class HoldStore {
   bool merge_record(const HoldRecord& record);
   // Records that a peer's complete list has been merged, which replaces a damaged file.
   void mark_restored();
-  // Makes the changes durable. Saves nothing while the file is damaged, and tries again to read an unreadable one.
-  void save_changes();
+  // Returns the content for write_file() if there are changes, which then count as saved. Empty while the file is
+  // damaged. Tries again to read an unreadable one.
+  std::optional<SharedBytes> take_changes();
+  void mark_unsaved() { has_changes_ = true; }
+  // For the copy on a footage disk. An empty or damaged one is ignored.
+  void merge_copy(ByteView content) { load_records(content); }
 
-  // For the copy on a footage disk. An absent or damaged one is ignored. The second may run on any thread.
-  void merge_copy(FileSystem& footage_disk);
+  // These three may run on any thread.
+  static void write_file(FileSystem& data_directory, const SharedBytes& content);
+  // Empty if it is absent or unreadable.
+  static SharedBytes read_copy(FileSystem& footage_disk);
   static void write_copy(FileSystem& footage_disk, const SharedBytes& content);
   [[nodiscard]] SharedBytes encode_records() const;
 

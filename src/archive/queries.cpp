@@ -9,7 +9,6 @@ constexpr int kMaxExaminedBlocks = 16384;
 // The directories that are read side by side for a listing that needs one per picture, and for any other.
 constexpr std::size_t kSparsePrefetchCount = 64;
 constexpr std::size_t kDensePrefetchCount = 2;
-constexpr std::size_t kMaxTimelineRows = 8192;
 constexpr int kInventoryRows = 8192;
 constexpr int kHoldCostRows = 32;
 
@@ -73,42 +72,6 @@ ListReply list_blocks(Storage& storage, const ListRequest& request) {
   // For the next page.
   prefetch_directories();
   return reply;
-}
-
-TimelineReply list_footage(Storage& storage, const TimelineRequest& request) {
-  TimelineReply reply{.exchange = request.exchange, .end = request.times.end};
-  std::vector<TimeRange> footage;
-  storage.get_index().visit_extents(request.camera, request.times, [&](const Extent& extent) {
-    const bool is_full = footage.size() >= kMaxTimelineRows && footage.back().end < extent.times.end;
-    if (is_full) {
-      reply.end = std::min(reply.end, footage.back().end);
-    } else {
-      footage.push_back(extent.times);
-    }
-    return !is_full;
-  });
-  if (reply.end < request.times.end) {
-    // After a step back of the clock, an extent that ends later can begin before `reply.end`. No later reply has that
-    // part.
-    TimeRange overlap{reply.end, reply.end};
-    storage.get_index().visit_extents(request.camera, TimeRange{reply.end, reply.end + 1us}, [&](const Extent& extent) {
-      overlap.begin = std::min(overlap.begin, extent.times.begin);
-      return true;
-    });
-    if (overlap.begin < overlap.end) footage.push_back(overlap);
-  }
-  for (const Extent& extent : storage.get_store().list_log_extents(request.camera)) footage.push_back(extent.times);
-  reply.footage = merge_time_ranges(std::move(footage), request.times, kMinHoleDuration);
-  return reply;
-}
-
-EstimateNotice list_estimates(Storage& storage, const TimelineRequest& request, const TimelineReply& reply) {
-  const TimeRange times{request.times.begin, reply.end};
-  std::vector<TimeRange> estimated = storage.get_index().list_estimated_times(request.camera, times);
-  for (const Extent& extent : storage.get_store().list_log_extents(request.camera)) {
-    if (extent.has_estimated_dates) estimated.push_back(extent.times);
-  }
-  return {request.exchange, merge_time_ranges(std::move(estimated), times, kMinHoleDuration)};
 }
 
 InventoryReply list_inventory(Storage& storage, MonotonicTime now, const InventoryRequest& request, ArchiveId requester,

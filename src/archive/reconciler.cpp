@@ -75,7 +75,7 @@ void Reconciler::set_placement_conflict(bool has_conflict) {
 
 void Reconciler::handle_new_hold(const Hold& hold) {
   const auto has_expired = [&](CameraId camera) {
-    return storage_.get_index().has_expired_after(camera, get_held_times(hold).begin);
+    return storage_.get_index()->has_expired_after(camera, get_held_times(hold).begin);
   };
   if (std::ranges::any_of(hold.cameras, has_expired)) restart_passes();
 }
@@ -97,7 +97,7 @@ MonotonicTime Reconciler::poll(MonotonicTime now, MonotonicTime drained_time) {
   }
   request_lost_ranges(now);
   for (ArchiveId peer = 0; peer < peers_.size(); ++peer) get_session(peer);
-  if (!storage_.can_list_runs()) return kNever;
+  if (storage_.get_index().is_busy() || !storage_.can_find_missing_blocks()) return kNever;
   MonotonicTime deadline = kNever;
   for (ArchiveId peer = 0; peer < peers_.size(); ++peer) {
     if (!links_.get_link(peer).is_connected) continue;

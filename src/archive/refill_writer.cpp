@@ -74,7 +74,7 @@ StorageTime RefillWriter::poll(StorageTime now) {
   outputs_.remove_if([&](Output& output) { return !advance_output(now, output); });
   const bool has_result =
       std::ranges::any_of(outputs_, [](const Output& output) { return output.task && output.task->is_done; });
-  return has_result ? now : outputs_.empty() ? StorageTime::max() : now + kIdleTimeout / 4;
+  return has_result && !index_.is_busy() ? now : outputs_.empty() ? StorageTime::max() : now + kIdleTimeout / 4;
 }
 
 bool RefillWriter::advance_output(StorageTime now, Output& output) try {
@@ -83,6 +83,8 @@ bool RefillWriter::advance_output(StorageTime now, Output& output) try {
     if (now < output.task_deadline || !files_.get_disks().report_slow_disk(output.disk)) return true;
     throw std::system_error(std::make_error_code(std::errc::timed_out), "write " + files_.get_name(output.file.number));
   }
+  // Publishing needs lookups.
+  if (output.task && output.is_closed && index_.is_busy()) return true;
   if (output.task && std::exchange(output.task, nullptr)->get_result()) {
     publish_file(output);
     return false;
@@ -133,7 +135,7 @@ void RefillWriter::publish_file(const Output& output) {
   }
   files_.mark_published(output.file.number);
   files_.set_size(output.file.number, output.file.size_bytes);
-  index_.add_file(output.file, extents);
+  index_.add_file(output.file, std::move(extents));
   published_keys_.insert(published_keys_.end(), keys.begin(), keys.end());
 }
 

@@ -16,7 +16,7 @@ class RefillWriter {
   };
 
   // As in Compactor, the ages in one file differ by at most `max_age_spread`.
-  RefillWriter(DataFiles& files, ExtentIndex& index, BlockStore& store, std::uint64_t file_bytes,
+  RefillWriter(DataFiles& files, IndexQueue& index, BlockStore& store, std::uint64_t file_bytes,
                Duration max_age_spread)
       : files_(files), index_(index), store_(store), file_bytes_(file_bytes), max_age_spread_(max_age_spread) {}
 
@@ -62,7 +62,7 @@ class RefillWriter {
   void discard_file(const Output& output);
 
   DataFiles& files_;
-  ExtentIndex& index_;
+  IndexQueue& index_;
   BlockStore& store_;
   std::uint64_t file_bytes_;
   Duration max_age_spread_;

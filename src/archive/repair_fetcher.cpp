@@ -29,7 +29,7 @@ BlockRange take_missing_blocks(Storage& storage, Repair& repair, int& row_budget
   if (stored && stored->begin == blocks.begin) {
     present_end = stored->end;
   } else if (!repair.is_held) {
-    present_end = storage.get_index().find_expired_end({repair.camera, blocks.begin});
+    present_end = storage.get_index()->find_expired_end({repair.camera, blocks.begin});
   }
   if (present_end > blocks.begin) {
     blocks.begin = present_end;
@@ -136,7 +136,7 @@ bool RepairFetcher::start_fetch(int& row_budget) {
   const Repair& first = queue_.get_first();
   BlockRange rest = first.blocks;
   if (!first.is_held) {
-    rest.begin = std::clamp(storage_.get_index().find_expired_end({first.camera, rest.end - 1}), rest.begin, rest.end);
+    rest.begin = std::clamp(storage_.get_index()->find_expired_end({first.camera, rest.end - 1}), rest.begin, rest.end);
   }
   Fetch fetch{select_source(first), first, 0, mean_block_bytes_, is_refill(first)};
   const auto max_count = static_cast<BlockNumber>(

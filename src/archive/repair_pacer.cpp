@@ -30,6 +30,7 @@ RepairPacer::RepairPacer(MonotonicTime now, bool has_footage_disks)
     : target_lag_(has_footage_disks ? kFootageDiskTargetLag : kTargetLag), refill_time_(now), update_time_(now) {}
 
 void RepairPacer::update_rate(MonotonicTime now, Duration lag) {
+  has_lacked_tokens_ = has_lacked_tokens_ || token_bytes_ < 0;
   token_bytes_ = std::min(token_bytes_ + rate_ * to_seconds(now - std::exchange(refill_time_, now)),
                           rate_ * to_seconds(kMaxBurst));
   if (now < update_time_ + kUpdateInterval) return;
@@ -37,11 +38,13 @@ void RepairPacer::update_rate(MonotonicTime now, Duration lag) {
   live_rate_ += kAverageWeight * (std::exchange(live_bytes_, 0) / elapsed_s - live_rate_);
   repaired_rate_ += kAverageWeight * (std::exchange(repaired_bytes_, 0) / elapsed_s - repaired_rate_);
 
-  const double scale = std::max(live_rate_ + repaired_rate_, kMinScaleBytesPerSecond);
+  // At a low rate, a refill's fetches are seconds apart, and the average would fall to zero between them.
+  const double used_rate = std::exchange(has_lacked_tokens_, false) ? std::max(repaired_rate_, rate_) : repaired_rate_;
+  const double scale = std::max(live_rate_ + used_rate, kMinScaleBytesPerSecond);
   const double error = scale * to_seconds(target_lag_ - std::min(lag, kMaxLag));
   // The upper bound keeps the integral from growing while there is nothing to repair.
   integral_rate_ = std::clamp(integral_rate_ + kIntegralGain * to_seconds(kUpdateInterval) * error, 0.0,
-                              2 * repaired_rate_ + 0.1 * scale);
+                              2 * used_rate + 0.1 * scale);
   rate_ = integral_rate_ + kProportionalGain * error;
   is_at_minimum_ = rate_ <= kMinShare * scale;
   if (is_at_minimum_) rate_ = kMinShare * scale;

@@ -36,6 +36,8 @@ class RepairPacer {
   double integral_rate_ = 0;
   double rate_ = 1e6;
   bool is_at_minimum_ = false;
+  // Since `update_time_`.
+  bool has_lacked_tokens_ = false;
 };
 
 }  // namespace ridgeline::archive

@@ -20,7 +20,7 @@ std::uint64_t subtract_saturating(std::uint64_t value, std::uint64_t amount) { r
 }  // namespace
 
 StorageTime Retention::poll(StorageTime now, const std::optional<ChunkFile>& unfinished_file) {
-  if (!has_checked_max_age_ && index_.withdraw_expiry_by_age(limits_.max_age)) has_regained_space_ = true;
+  if (!has_checked_max_age_ && index_->withdraw_expiry_by_age(limits_.max_age)) has_regained_space_ = true;
   has_checked_max_age_ = true;
   // Without a disk, the others must not count as having been freed.
   if (std::exchange(disk_change_count_, files_.get_disk_change_count()) != files_.get_disk_change_count())
@@ -28,13 +28,14 @@ StorageTime Retention::poll(StorageTime now, const std::optional<ChunkFile>& unf
   // The unfinished file counts as used even if the disk has no room for it.
   peak_bytes_ = std::max(peak_bytes_, files_.get_used_bytes() - (unfinished_file ? unfinished_file->size_bytes : 0));
   hold_keeper_.apply_releases(is_freeing_disk_space() || has_recent_disk_full_error(now));
+  if (index_.is_busy()) return now;
   const StorageTime deadline = delete_due_file(now, unfinished_file);
-  return std::min(deadline, check_free_space(now));
+  return index_.is_busy() ? deadline : std::min(deadline, check_free_space(now));
 }
 
 StorageTime Retention::delete_due_file(StorageTime now, const std::optional<ChunkFile>& unfinished_file) {
   const std::optional<ChunkFile> pending_file = std::exchange(pending_file_, std::nullopt);
-  const std::optional<ChunkFile> oldest = index_.find_oldest_file();
+  const std::optional<ChunkFile> oldest = index_->find_oldest_file();
   // A file of an offline disk waits for the disk's return, or for IndexRebuilder to drop it.
   if (oldest && !files_.has_file(oldest->number)) return now + kSpaceCheckInterval;
   if (!oldest) {
@@ -50,7 +51,8 @@ StorageTime Retention::delete_due_file(StorageTime now, const std::optional<Chun
   if (!needs_space) is_quota_excess_confirmed_ = false;
   if (needs_space && (is_freeing_disk_space() || confirm_quota_excess(now, needs_headroom))) {
     const ChunkFile file =
-        pending_file ? *pending_file : find_earliest_file(index_, *oldest, limit_to_quota(measure_disk_capacity()));
+        pending_file ? *pending_file
+                     : find_earliest_file(index_.wait_for_index(), *oldest, limit_to_quota(measure_disk_capacity()));
     return files_.has_file(file.number) ? delete_file(now, file, /*is_early=*/true) : now + kSpaceCheckInterval;
   }
   oldest_file_ = oldest;
@@ -71,7 +73,7 @@ StorageTime Retention::delete_file(StorageTime now, const ChunkFile& file, bool 
   } else {
     // The file goes first, because the index may need the space.
     files_.remove_file(file.number);
-    index_.expire_file(file.number, limit);
+    index_.start_task([number = file.number, limit](ExtentIndex& index) { index.expire_file(number, limit); });
     deleted_bytes_ += file.size_bytes;
   }
   is_shortened_ = is_early;
@@ -85,16 +87,18 @@ StorageTime Retention::check_free_space(StorageTime now) {
   if (has_recent_disk_full_error(now)) return next_space_check_time_;
   const std::uint64_t certain_capacity =
       subtract_saturating(measure_disk_capacity(), kCapacityToleranceSegments * log_.get_target_bytes());
-  const std::optional<std::uint64_t> former_capacity = index_.find_early_expiry_capacity();
+  const std::optional<std::uint64_t> former_capacity = index_->find_early_expiry_capacity();
   if (former_capacity && limit_to_quota(certain_capacity) > *former_capacity) {
-    index_.withdraw_early_expiry();
+    index_->withdraw_early_expiry();
     full_disk_capacity_.reset();
     is_shortened_ = false;
     has_regained_space_ = true;
   }
-  SqliteDatabase& database = index_.get_database();
-  if (database.has_deferred_writes() && !files_.is_disk_offline())
-    database.flush_deferred_writes(files_.get_log_free_bytes());
+  if (index_->get_database().has_deferred_writes() && !files_.is_disk_offline()) {
+    index_.start_task([free_bytes = files_.get_log_free_bytes()](ExtentIndex& index) {
+      index.get_database().flush_deferred_writes(free_bytes);
+    });
+  }
   return next_space_check_time_;
 }
 

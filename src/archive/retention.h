@@ -14,8 +14,8 @@ struct RetentionLimits {
 // Deletes chunk files, oldest first, by age, by quota, or because the disk is full.
 class Retention {
  public:
-  Retention(DataFiles& files, const SegmentLog& log, ExtentIndex& index, const HoldStore& holds,
-            HoldKeeper& hold_keeper, RetentionLimits limits)
+  Retention(DataFiles& files, const SegmentLog& log, IndexQueue& index, const HoldStore& holds, HoldKeeper& hold_keeper,
+            RetentionLimits limits)
       : files_(files),
         log_(log),
         index_(index),
@@ -59,7 +59,7 @@ class Retention {
 
   DataFiles& files_;
   const SegmentLog& log_;
-  ExtentIndex& index_;
+  IndexQueue& index_;
   HoldKeeper& hold_keeper_;
   HeldSizeMeter held_size_meter_;
   RetentionLimits limits_;

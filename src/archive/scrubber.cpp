@@ -16,7 +16,7 @@ constexpr double kSpeedFactor = 2;
 }  // namespace
 
 // The previous boot may have left the turns of one slot unfinished.
-Scrubber::Scrubber(DataFiles& files, ExtentIndex& index, BlockStore& store, DiskIndex disk, Duration period,
+Scrubber::Scrubber(DataFiles& files, IndexQueue& index, BlockStore& store, DiskIndex disk, Duration period,
                    StorageTime now)
     : files_(files),
       index_(index),
@@ -48,7 +48,7 @@ bool Scrubber::start_turn(StorageTime now) {
   }
   turn_ = next;
   progress_ = {};
-  for (const Extent& extent : index_.list_file_extents(next.second))
+  for (const Extent& extent : index_->list_file_extents(next.second))
     progress_.record_offsets.push_back(extent.record_offset);
   std::ranges::sort(progress_.record_offsets, std::greater());
   progress_.record_offsets.erase(std::ranges::unique(progress_.record_offsets).begin(), progress_.record_offsets.end());
@@ -109,7 +109,7 @@ void Scrubber::complete_step() {
       step_start_time_ + from_seconds(to_seconds(cycle_) * std::min(share / kSpeedFactor, 1.0 / (4 * kSlotCount)));
   if (!progress_.is_record_suspect) return;
   store_.get_cache().evict_directory(turn_.second, progress_.record_offset);
-  for (const Extent& extent : index_.list_file_extents(turn_.second)) {
+  for (const Extent& extent : index_->list_file_extents(turn_.second)) {
     if (extent.record_offset != progress_.record_offset) continue;
     if (progress_.has_read_error) {
       files_.record_read(extent.file, extent.record_offset, /*has_failed=*/true);
@@ -122,7 +122,7 @@ void Scrubber::complete_step() {
 
 void Scrubber::check_suspect_block() {
   auto& [camera, blocks] = suspect_ranges_.back();
-  const std::optional<Extent> extent = index_.find_extent_in_file(turn_.second, {camera, blocks.begin});
+  const std::optional<Extent> extent = index_->find_extent_in_file(turn_.second, {camera, blocks.begin});
   if (!extent || extent->camera != camera || !extent->blocks.overlaps(blocks)) return suspect_ranges_.pop_back();
   const BlockNumber number = std::max(blocks.begin, extent->blocks.begin);
   store_.take_unreadable_file();

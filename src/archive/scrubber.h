@@ -9,7 +9,7 @@ namespace ridgeline::archive {
 // the records, and the node reads only a suspect one itself, through the BlockStore, which handles the damage.
 class Scrubber {
  public:
-  Scrubber(DataFiles& files, ExtentIndex& index, BlockStore& store, DiskIndex disk, Duration period, StorageTime now);
+  Scrubber(DataFiles& files, IndexQueue& index, BlockStore& store, DiskIndex disk, Duration period, StorageTime now);
 
   // Starts or completes a step if one is due. Returns when to call again if no task completes.
   StorageTime poll(StorageTime now);
@@ -43,7 +43,7 @@ class Scrubber {
   void check_suspect_block();
 
   DataFiles& files_;
-  ExtentIndex& index_;
+  IndexQueue& index_;
   BlockStore& store_;
   DiskIndex disk_;
   Duration cycle_;

@@ -20,7 +20,7 @@ Duration get_max_age_spread(const ArchiveConfig& config) { return config.retenti
 Storage::Storage(MonotonicTime now, DataFiles& files, const ArchiveConfig& config, bool is_index_discarded)
     : files_(files),
       holds_(files.get_disks().get_file_system(kDataDirectory)),
-      index_(config.index_path, is_index_discarded),
+      index_(files.get_disks(), config.index_path, is_index_discarded),
       rebuilder_(files, index_),
       log_(files, {get_segment_bytes(config), std::min<Duration>(1h, get_max_age_spread(config) / 2)}),
       clock_origin_(now - log_.get_recovered_time().time_since_epoch()),
@@ -61,22 +61,30 @@ MonotonicTime Storage::run_maintenance(MonotonicTime now, bool defers_scrub) {
     throw StaleIndexError("a disk has files from after the storage clock");
   preloader_.poll();
   hold_mirror_.poll();
-  const StorageTime retention_deadline = retention_.poll(time, compactor_.get_unfinished_file());
-  StorageTime deadline = std::min(retention_deadline, log_.seal_old_segment(time));
-  if (rebuilder_.has_work() && rebuilder_.run_step()) deadline = time;
-  if (index_.lacks_runs() && preloader_.is_finished()) {
-    index_.list_next_runs();
-    deadline = time;
-  }
-  // Compaction waits until retention has made room for its output.
-  if (retention_deadline > time) deadline = std::min(deadline, compactor_.poll(time));
-  deadline = std::min(deadline, refill_writer_.poll(time));
+  StorageTime deadline = log_.seal_old_segment(time);
+  if (!index_.is_busy()) deadline = std::min(deadline, run_index_users(time, defers_scrub));
   if (oldest_footage_.run_step(retention_.get_oldest_file())) deadline = time;
+  return clock_origin_ + std::min(deadline, time + 1h).time_since_epoch();
+}
+
+// A step that needs lookups is skipped once an earlier one has started a task, whose completion causes another call.
+StorageTime Storage::run_index_users(StorageTime time, bool defers_scrub) {
+  const bool lacks_runs = index_->lacks_runs();
+  StorageTime deadline = StorageTime::max();
   for (DiskIndex disk = 0; disk < scrubbers_.size(); ++disk) {
     const bool is_deferred = defers_scrub || files_.get_disks().is_in_read_burst(disk);
     deadline = std::min(deadline, is_deferred ? time + kScrubDeferral : scrubbers_[disk].poll(time));
   }
-  return clock_origin_ + std::min(deadline, time + 1h).time_since_epoch();
+  const StorageTime retention_deadline = retention_.poll(time, compactor_.get_unfinished_file());
+  deadline = std::min({deadline, retention_deadline, refill_writer_.poll(time)});
+  if (!index_.is_busy() && rebuilder_.has_work() && rebuilder_.run_step()) deadline = time;
+  // Compaction waits until retention has made room for its output.
+  if (retention_deadline > time) deadline = std::min(deadline, compactor_.poll(time));
+  if (lacks_runs && preloader_.is_finished()) {
+    index_.start_task(&ExtentIndex::list_next_runs);
+    deadline = time;
+  }
+  return deadline;
 }
 
 Duration Storage::get_oldest_footage_age(MonotonicTime now) const {

@@ -29,12 +29,14 @@ class Storage {
   DataFiles& get_files() { return files_; }
   SegmentLog& get_log() { return log_; }
   [[nodiscard]] const SegmentLog& get_log() const { return log_; }
-  ExtentIndex& get_index() { return index_; }
+  IndexQueue& get_index() { return index_; }
   HoldStore& get_holds() { return holds_; }
   RefillWriter& get_refill_writer() { return refill_writer_; }
   BlockStore& get_store() { return store_; }
   [[nodiscard]] bool is_index_complete() const { return !rebuilder_.has_work(); }
-  [[nodiscard]] bool can_list_runs() const { return is_index_complete() && !index_.lacks_runs(); }
+  // Whether a block that the runs lack is missing. They may still have blocks of a lost disk.
+  bool can_find_missing_blocks() { return !rebuilder_.has_unindexed_files() && !index_->lacks_runs(); }
+  bool can_list_runs() { return is_index_complete() && !index_->lacks_runs(); }
   // Whether footage has been lost with a disk since the last call.
   bool take_lost_files() {
     const bool has_failed_refill = refill_writer_.take_failure();
@@ -49,10 +51,12 @@ class Storage {
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
+  StorageTime run_index_users(StorageTime time, bool defers_scrub);
+
   DataFiles& files_;
   HoldStore holds_;
   HoldMirror hold_mirror_{files_, holds_};
-  ExtentIndex index_;
+  IndexQueue index_;
   IndexRebuilder rebuilder_;
   SegmentLog log_;
   MonotonicTime clock_origin_;

@@ -11,6 +11,8 @@ enum class IoClass : std::uint8_t {
   kCommit,
   // Reads that a client waits for. They may run concurrently, in any order.
   kRead,
+  // Changes and long queries of the archive's index. They run one at a time, in order.
+  kIndex,
   // Everything else. They run one at a time, in order.
   kBackground,
 };

@@ -18,6 +18,7 @@ class ThreadedDiskQueue final : public DiskQueue {
   EventLoop& loop_;
   boost::asio::thread_pool commit_thread_{1};
   boost::asio::thread_pool read_threads_;
+  boost::asio::thread_pool index_thread_{1};
   boost::asio::thread_pool background_thread_{1};
 };
 

@@ -247,7 +247,10 @@ bool ArchiveCluster::TestDisk::run_due_tasks(MonotonicTime now, Random& random) 
     const bool is_read = task->io_class == IoClass::kRead;
     if (!task->due_time && !busy_classes.contains(task->io_class)) {
       const int max_step_count = task->io_class == IoClass::kBackground ? 4 : 2;
-      task->due_time = now + (is_read ? limits.read_delay : limits.write_delay) +
+      task->due_time = now +
+                       (is_read                             ? limits.read_delay
+                        : task->io_class == IoClass::kIndex ? limits.index_delay
+                                                            : limits.write_delay) +
                        static_cast<int>(random.draw_index(max_step_count)) * kStep;
     }
     if (task->due_time.value_or(kNever) > now) {

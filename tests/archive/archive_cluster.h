@@ -52,6 +52,7 @@ struct DiskLimits {
   // What each task takes at least. Tasks of one class wait for each other, except reads.
   Duration read_delay{};
   Duration write_delay{};
+  Duration index_delay{};
 };
 
 struct ReadResult {

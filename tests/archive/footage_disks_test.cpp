@@ -244,6 +244,34 @@ TEST_F(SoleArchiveDisks, SavingDoesNotWaitForAReadNorAReadForAnotherDisk) {
   EXPECT_TRUE(cluster.run_until([&] { return is_slow_read_done; }));
 }
 
+TEST_F(SoleArchiveDisks, SavingDoesNotWaitForTheIndex) {
+  cluster.get_disk_limits(0).index_delay = 700ms;
+  const MonotonicTime start = cluster.get_time();
+  std::vector<TimelineRange> ranges;
+  cluster.get_client().query_timeline(start, 0, kStartUtc, get_capture_utc(100),
+                                      [&](MonotonicTime, const ArchiveTimeline& result) { ranges = result.ranges; });
+  for (std::uint32_t sequence = 100; sequence < 112; ++sequence) {
+    cluster.store_cameras(kCameraCount, sequence, sequence + 1, 1ms);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.saved_counts.size() == kCameraCount * (sequence + 1); }, 30ms));
+  }
+  EXPECT_THAT(ranges, IsEmpty());
+  ASSERT_TRUE(cluster.run_until([&] { return !ranges.empty(); }));
+  EXPECT_THAT(ranges, testing::ElementsAre(TimelineRange{kStartUtc, get_capture_utc(100), FootageState::kFootage}));
+}
+
+TEST_F(ArchiveDisks, RefillRunsWhileTheRowsOfADeadDiskAreDropped) {
+  store_blocks(2000);
+  ASSERT_GT(cluster.get_disk(0, 3).list_files().size(), 128);
+  const std::size_t lost_count = count_copies(3);
+  cluster.get_disk_limits(0).index_delay = 500ms;
+  replace_disk(3);
+  ASSERT_TRUE(cluster.run_until([&] { return get_repaired_count() > 0; }));
+  EXPECT_LT(cluster.get_metric(0, "archive_repair_backlog_blocks") + get_repaired_count(), lost_count * 3 / 4);
+  cluster.get_disk_limits(0).index_delay = 0ms;
+  expect_all_footage_on_node_0();
+  EXPECT_EQ(get_repaired_count(), lost_count);
+}
+
 TEST_F(SoleArchiveDisks, OfflineDiskMakesItsFootageUnavailableUntilItReturns) {
   for (const Duration outage : {5s, 60s}) {
     cluster.get_disk_limits(0, 2).is_offline = true;

@@ -165,7 +165,7 @@ TEST(ArchiveExtentIndex, RunsAreTheUnionOfTheExtentsAfterAnyChanges) {
     const BlockNumber begin = random.draw_index(300);
     index.add_file(
         {file}, std::array{Extent{0, {begin, begin + 1 + random.draw_index(12)}, {kStartUtc, kStartUtc + 1s}, file}});
-    if (random.draw_bernoulli(0.7)) index.remove_file(file - static_cast<FileNumber>(random.draw_index(30)));
+    if (random.draw_bernoulli(0.7)) index.remove_files({{file - static_cast<FileNumber>(random.draw_index(30))}});
     std::vector<BlockRange> expected;
     index.visit_extents(0, BlockRange{}, [&](const Extent& extent) {
       if (expected.empty() || expected.back().end != extent.blocks.begin) expected.push_back(extent.blocks);

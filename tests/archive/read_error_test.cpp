@@ -155,6 +155,19 @@ TEST_F(ArchiveDiskOutage, LosesNothingDuringARebuild) {
   expect_no_loss_after_outage();
 }
 
+TEST_F(ArchiveDiskOutage, LosesNothingIfItEndsJustAfterAFailedRead) {
+  cluster.stop_node(0);
+  cluster.get_config(0).index_path.clear();
+  for (Duration outage = 30s; outage < 33s; outage += 250ms) {
+    cluster.start_node(0);
+    set_disk_offline(true);
+    cluster.run_for(outage);
+    set_disk_offline(false);
+    expect_all_blocks(cluster);
+    cluster.stop_node(0);
+  }
+}
+
 TEST_F(ArchiveDiskOutage, KeepsTheIndexAndHeldFootageWhileFilesAreDue) {
   cluster.add_hold(make_hold(0, 0, kBlockCount));
   cluster.get_config(0).retention = 10s;

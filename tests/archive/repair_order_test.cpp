@@ -1,10 +1,23 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive_cluster.h"
+#include "archive/repair_pacer.h"
 #include "archive/repair_queue.h"
 
 namespace ridgeline::archive {
 namespace {
+
+TEST(ArchiveRepairPacer, SpeedsUpARefillOfLargeFetchesOnAnIdleNode) {
+  constexpr std::size_t kFetchBytes = 12'000'000;
+  RepairPacer pacer({}, /*has_footage_disks=*/true);
+  for (MonotonicTime now; now < MonotonicTime{40s}; now += 10ms) {
+    pacer.update_rate(now, 0ms);
+    if (now < pacer.get_ready_time()) continue;
+    pacer.spend_tokens(kFetchBytes);
+    pacer.record_repaired_block(kFetchBytes);
+  }
+  EXPECT_GT(pacer.get_bytes_per_second(), 200e6);
+}
 
 TEST(ArchiveRepairQueue, MergesOffersAndPutsSingleCopiesFirstThenHeldThenNewest) {
   const auto make_time = [](Duration time) { return StorageTime{time}; };

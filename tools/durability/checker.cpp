@@ -41,7 +41,8 @@ void check_camera(ArchiveSession& session, CameraId camera, std::set<BlockNumber
     query = page.next;
   }
   counts.missing += unread.size();
-  if (!unread.empty()) fmt::print("camera {}: {} blocks are missing, from {}\n", camera, unread.size(), *unread.begin());
+  if (!unread.empty())
+    fmt::print("camera {}: {} blocks are missing, from {}\n", camera, unread.size(), *unread.begin());
 }
 
 }  // namespace
