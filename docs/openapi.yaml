@@ -209,7 +209,12 @@ paths:
           description: Does not give the camera a watched camera's priority, and completes a late frame instead of resetting.
           schema: {type: boolean, default: false}
       responses:
-        "200": {$ref: "#/components/responses/TransportStream"}
+        "200":
+          description: Chunked. The service name ends in "age unverified" while that applies.
+          headers:
+            Ridgeline-Age-Unverified: {description: As in Camera when the stream starts., schema: {type: boolean}}
+          content:
+            video/mp2t: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/cameras/{id}/snapshot.jpg:
@@ -239,6 +244,7 @@ paths:
             Ridgeline-Capture-Time: {schema: {$ref: "#/components/schemas/Time"}}
             Ridgeline-Dates-Estimated: {description: Whether the capture time is an estimate., schema: {type: boolean}}
             Ridgeline-Age-Ms: {description: Absent with `at`., schema: {type: integer}}
+            Ridgeline-Age-Unverified: {description: As in Camera. Absent with `at`., schema: {type: boolean}}
           content:
             image/jpeg: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Error"}
@@ -642,6 +648,11 @@ paths:
     get:
       operationId: getMetrics
       summary: Get Prometheus metrics
+      parameters:
+        - name: all
+          in: query
+          description: Lists every camera and relay, and not only this gateway's share.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/Text"}
         default: {$ref: "#/components/responses/Error"}

@@ -15,5 +15,9 @@
   refusing all would end every dispatcher's video during a wired outage.
 - **Rejected.** Telling earlier sessions by their expiry, which a step of the clock would defeat. The gateway lists its own logins instead.
 - **Tests.** `SessionTest.GatewayThatStartsAloneAcceptsOnlyItsOwnLogins` and `SessionTest.GatewayThatIsCutOffLetsEarlierSessionsOnlyWatch`.
-- **Open.** An ended session can watch live video at a gateway that was cut off before the logout, until contact returns or the browser's
-  own request reaches that gateway. A logout that reached no archive node is unknown while its gateway is down.
+- **A lease** bounds the watching. 60 s after its last contact, or after it last reached most gateways, a gateway closes the streams of earlier
+  sessions and refuses their requests. Most gateways renew it, so that an archive outage plus one dead gateway does not log out a whole state.
+  **The cost:** at a site that stays cut off, dispatchers must type their password once more, and have no video until they do. Tokens are not affected.
+  Tests: `SessionTest.GatewayThatIsCutOffEndsEarlierSessionsWithItsLease` and `SessionVerifierTest.*`.
+- **Open.** An ended session can watch for those 60 s, and for as long as the logout is known only to a minority of the gateways, unless the browser's
+  own request reaches the others. A logout that reached no archive node is unknown while its gateway is down.

@@ -103,7 +103,7 @@ void StreamCursor::accept_block(MonotonicTime now, const StreamMedia& message, c
       events.emplace_back(BlockEvent{Delivery::kLive, block, age});
     } else {
       const GapCause cause =
-          message.earliest_capture_time < no_route_end_time_ ? GapCause::kNoRoute : GapCause::kSlowConnection;
+          message.earliest_capture_time < outage_end_time_ ? outage_cause_ : GapCause::kSlowConnection;
       report_missing({header.id, header.id, failover_cause_.value_or(cause)}, events);
       recover_block(block, age, events);
     }
@@ -127,7 +127,11 @@ void StreamCursor::advance_to_block(MonotonicTime now, const StreamMedia& messag
     report_missing({first_skipped, get_predecessor(header.id), header.skipped_cause}, events);
   next_block_ = header.id;
   is_priming_ = false;
-  if (stall_cause_ == GapCause::kNoRoute) no_route_end_time_ = now;
+  if (stall_cause_ == GapCause::kNoRoute || stall_cause_ == GapCause::kGatewayFailover ||
+      stall_cause_ == GapCause::kCongestion) {
+    outage_end_time_ = now;
+    outage_cause_ = *stall_cause_;
+  }
   stall_cause_.reset();
   resume_time_ = message.earliest_capture_time;
   overdue_time_ = now + kOverdueTimeout;

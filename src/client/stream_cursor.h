@@ -88,8 +88,9 @@ class StreamCursor {
   KeyframeFilter priming_filter_;
   bool is_priming_ = true;
   std::optional<GapCause> failover_cause_;
-  // When the last kNoRoute stall ended. A gateway beyond a partition may have cached video from that time.
-  MonotonicTime no_route_end_time_ = kDistantPast;
+  // When the last stall ended whose cause lay between the camera and the gateway. Video from that time can come late.
+  MonotonicTime outage_end_time_ = kDistantPast;
+  GapCause outage_cause_{};
   std::optional<GapCause> stall_cause_;
 };
 

@@ -73,6 +73,8 @@ struct HttpLimits {
   // For a whole request to arrive, and for a client to accept the next part of a response.
   Duration io_timeout = 30s;
   Duration session_lifetime = 24h;
+  // For how long a gateway that may have missed a logout lets earlier logins watch. Outlasts a restart of its peers.
+  Duration session_lease = 60s;
 };
 
 struct HttpConfig {

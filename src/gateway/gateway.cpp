@@ -377,6 +377,10 @@ bool Gateway::set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
   return true;
 }
 
+void Gateway::add_shared_viewers(MonotonicTime now, CameraId camera, int count) {
+  implementation_->hub.add_shared_viewers(now, camera, count);
+}
+
 std::uint64_t Gateway::get_pin_version(CameraId camera) const {
   return implementation_->directory.get_pin_version(camera);
 }

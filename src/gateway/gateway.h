@@ -64,6 +64,8 @@ class Gateway final : public Node {
   void set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys);
   // A pinned camera counts as watched, on every gateway. Returns false if `camera` is unknown.
   bool set_pinned(MonotonicTime now, CameraId camera, bool is_pinned);
+  // For dispatchers that watch `camera` through another viewer's subscription. `count` is negative when they leave.
+  void add_shared_viewers(MonotonicTime now, CameraId camera, int count);
 
   // What a gateway with a disk stores, and restores before any peer or camera connects.
   [[nodiscard]] std::uint64_t get_pin_version(CameraId camera) const;

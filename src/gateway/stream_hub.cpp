@@ -42,8 +42,8 @@ struct WatcherCounts {
   int upstream = 0;
 };
 
-WatcherCounts count_watchers(CameraId camera, const std::vector<Subscriber*>& subscribers) {
-  WatcherCounts counts;
+WatcherCounts count_watchers(CameraId camera, const std::vector<Subscriber*>& subscribers, int shared_count) {
+  WatcherCounts counts{shared_count, shared_count};
   for (const Subscriber* subscriber : subscribers) {
     const Subscriber::Subscription& subscription = subscriber->get_subscriptions().at(camera);
     if (subscription.options.is_recording) continue;
@@ -131,6 +131,11 @@ void StreamHub::remove_subscriber(MonotonicTime now, Subscriber& subscriber) {
   }
 }
 
+void StreamHub::add_shared_viewers(MonotonicTime now, CameraId camera, int count) {
+  cameras_[camera].shared_viewer_count += count;
+  update_watched(now, camera);
+}
+
 LiveBlock StreamHub::make_local_block(MonotonicTime now, Block block, MonotonicTime capture_time) const {
   const GapCause cause = directory_.find_gap_cause(now, block.header);
   return {std::move(block), capture_time, now, cause, /*is_local=*/true};
@@ -173,12 +178,21 @@ void StreamHub::handle_local_frame(MonotonicTime now, const EarlyFrame& frame, M
   }
 }
 
+// A peer's kSlowConnection means its connection to this gateway, but a viewer would blame its own, and leave.
+// kRadioLoss is the default of a peer that has seen no gap.
+GapCause StreamHub::translate_gap_cause(MonotonicTime now, GatewayId peer, GapCause cause) const {
+  if (cause != GapCause::kSlowConnection && cause != GapCause::kRadioLoss) return cause;
+  if (now - monitor_.get_outage_time(peer) < kLiveDeadline) return GapCause::kGatewayFailover;
+  return cause == GapCause::kSlowConnection ? GapCause::kCongestion : cause;
+}
+
 void StreamHub::handle_peer_media(MonotonicTime now, GatewayId peer, const StreamMedia& message) {
   const BlockHeader& header = message.block.header;
   const auto entry = cameras_.find(header.camera);
   if (entry == cameras_.end() || !entry->second.upstream || entry->second.upstream->id != message.subscription) return;
   Camera& camera = entry->second;
   LiveBlock live{message.block, message.earliest_capture_time, now - message.min_age, message.gap_cause};
+  live.gap_cause = translate_gap_cause(now, peer, message.gap_cause);
   if (!message.is_complete) return add_frame(now, camera, {std::move(live), message.offset, message.capture_offset});
   if (auto media = camera.buffers[header.stream].join_media(header.id, message.offset, message.block.media)) {
     live.block.media = std::move(*media);
@@ -270,8 +284,9 @@ void StreamHub::update_watched(MonotonicTime now, CameraId id) {
   const std::optional<bool> is_pinned = directory_.find_pin(id);
   if (is_pinned.has_value()) receiver_.set_pinned(id, *is_pinned);
   const auto entry = cameras_.find(id);
-  const WatcherCounts counts =
-      entry == cameras_.end() ? WatcherCounts{} : count_watchers(id, entry->second.subscribers);
+  const WatcherCounts counts = entry == cameras_.end()
+                                   ? WatcherCounts{}
+                                   : count_watchers(id, entry->second.subscribers, entry->second.shared_viewer_count);
   receiver_.set_watcher_count(now, id, is_pinned.value_or(false) ? kMaxWatcherCount : counts.total);
   if (entry != cameras_.end() && entry->second.upstream) {
     entry->second.upstream->watcher_count = std::clamp(counts.upstream, 1, kMaxWatcherCount);
@@ -368,8 +383,8 @@ void StreamHub::poll(MonotonicTime now) {
   }
   std::erase_if(cameras_, [](const auto& entry) {
     const PerStream<StreamBuffer>& buffers = entry.second.buffers;
-    return entry.second.subscribers.empty() && buffers.main.is_idle() && buffers.substream.is_idle() &&
-           buffers.main.get_cache().get_next_block() == BlockId{};
+    return entry.second.subscribers.empty() && entry.second.shared_viewer_count == 0 && buffers.main.is_idle() &&
+           buffers.substream.is_idle() && buffers.main.get_cache().get_next_block() == BlockId{};
   });
 }
 
@@ -395,9 +410,10 @@ void StreamHub::update_popularity(Camera& camera) {
 int StreamHub::count_viewers(CameraId camera) const {
   const auto entry = cameras_.find(camera);
   if (entry == cameras_.end()) return 0;
-  return static_cast<int>(std::ranges::count_if(entry->second.subscribers, [&](const Subscriber* subscriber) {
-    return !subscriber->is_peer() && !get_options(*subscriber, camera).is_recording;
-  }));
+  return entry->second.shared_viewer_count +
+         static_cast<int>(std::ranges::count_if(entry->second.subscribers, [&](const Subscriber* subscriber) {
+           return !subscriber->is_peer() && !get_options(*subscriber, camera).is_recording;
+         }));
 }
 
 void StreamHub::visit_metrics(const MetricVisitor& visitor) const {

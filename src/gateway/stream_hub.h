@@ -26,6 +26,8 @@ class StreamHub final : public Directory::Listener {
   void subscribe(MonotonicTime now, Subscriber& subscriber, const SubscribeStreams& request, Subscriber::Kind kind);
   void unsubscribe(MonotonicTime now, Subscriber& subscriber, CameraId camera);
   void remove_subscriber(MonotonicTime now, Subscriber& subscriber);
+  // As in Gateway.
+  void add_shared_viewers(MonotonicTime now, CameraId camera, int count);
 
   // As in CameraReceiver::Listener.
   void handle_local_block(MonotonicTime now, const Block& block, MonotonicTime capture_time);
@@ -51,7 +53,7 @@ class StreamHub final : public Directory::Listener {
   }
   [[nodiscard]] bool has_demand(CameraId camera) const override;
   [[nodiscard]] bool is_popular(CameraId camera) const override;
-  // The subscriptions of this gateway's own viewers that count as demand.
+  // This gateway's own viewers that count as demand.
   [[nodiscard]] int count_viewers(CameraId camera) const;
   void visit_metrics(const MetricVisitor& visitor) const;
 
@@ -70,11 +72,13 @@ class StreamHub final : public Directory::Listener {
     // Empty while no subscriber needs what peers decode.
     std::optional<Upstream> upstream;
     bool is_popular = false;
+    int shared_viewer_count = 0;
     // What the viewers have been told.
     std::optional<GatewayId> location;
   };
 
   LiveBlock make_local_block(MonotonicTime now, Block block, MonotonicTime capture_time) const;
+  [[nodiscard]] GapCause translate_gap_cause(MonotonicTime now, GatewayId peer, GapCause cause) const;
   // `gateway` has decoded `block`.
   void add_block(MonotonicTime now, Camera& camera, GatewayId gateway, const LiveBlock& block);
   void release_late_blocks(MonotonicTime now, CameraId id, Camera& camera);

@@ -149,6 +149,31 @@ TEST_P(DispatchCenter, ViewerThatStartsAtTheRadioGatewayIsSentBeyondItsUplink) {
   viewer.check_promises();
 }
 
+TEST(ViewerGateway, ViewerDoesNotBlameItsLineForAFaultOfTheSourcesLink) {
+  for (const Duration duration : {2500ms, 6000ms}) {
+    for (const bool is_cut : {true, false}) {
+      TestCluster cluster(2, 3, {}, 1);
+      cluster.add_camera(0, 0).block_bytes = kBlockBytes;
+      TestViewer& viewer = cluster.add_viewer({1});
+      cluster.run_for(2s);
+      viewer.subscribe(0);
+      cluster.run_for(3s);
+      cluster.get_status(0).is_isolated = is_cut;
+      cluster.get_status(0).link_rate = DataRate{1'000'000};
+      cluster.run_for(duration);
+      cluster.get_status(0).is_isolated = false;
+      cluster.get_status(0).link_rate.reset();
+      cluster.run_for(5s);
+      ASSERT_TRUE(!is_cut || !viewer.get_records(Kind::kMissing).empty());
+      for (const ViewerRecord& record : viewer.get_records(Kind::kMissing)) {
+        EXPECT_THAT(record.cause, ::testing::AnyOf(GapCause::kGatewayFailover,
+                                                   is_cut ? GapCause::kGatewayFailover : GapCause::kCongestion))
+            << "is_cut " << is_cut << ", " << to_milliseconds(duration) << " ms, block " << record.first.sequence;
+      }
+    }
+  }
+}
+
 TEST(Distribution, VideoEntersEachSiteOnceAndStartsAtTheNearest) {
   const std::vector<ViewerGateway> gateways{{1, {0, 0}}, {2, {10, 0}}, {3, {50e3, 0}}, {4, {50e3, 0}}, {5, {90e3, 0}}};
   std::set<GatewayId> roots;

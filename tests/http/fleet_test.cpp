@@ -71,6 +71,25 @@ TEST_F(FleetMonitorTest, CameraNodeIsUpWhileItReportsThatItsSourceSendsNothing) 
   }
 }
 
+using MetricsTest = ServerFixture;
+
+TEST_F(MetricsTest, TwoGatewaysListEachCameraAlsoAfterFailures) {
+  start_cluster(5);
+  const auto count_reporters = [&](CameraId camera, const std::string& target) {
+    int count = 0;
+    for (std::size_t index = 0; index < gateways.size(); ++index) {
+      const std::string body = send_request(http::verb::get, target, kViewerToken, {}, "", index).body();
+      count += body.find("ridgeline_camera_live{camera=\"" + std::to_string(camera)) != std::string::npos ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_reporters(kCamera, "/metrics?all=true"), 5);
+  for (; gateways.size() >= 2; gateways.pop_back()) {
+    for (const CameraId camera : {kCamera, kDarkCamera})
+      EXPECT_TRUE(wait_until([&] { return count_reporters(camera, "/metrics") == 2; })) << gateways.size();
+  }
+}
+
 using SiteIdTest = ServerFixture;
 
 TEST_F(SiteIdTest, WorksInTheApiTheMetricsAndTheCommandLine) {

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "gateway/http/credentials.h"
+#include "gateway/http/session_verifier.h"
 #include "http/server_fixture.h"
 #include "runtime/text_file.h"
 
@@ -105,6 +106,36 @@ TEST_F(SessionTest, GatewayThatIsCutOffLetsEarlierSessionsOnlyWatch) {
   EXPECT_TRUE(wait_until([&] { return pin_camera(token) == "session_unverified"; }));
   EXPECT_EQ(send_get(kCameraPath, token).result_int(), 200);
   EXPECT_EQ(pin_camera(log_in()), "");
+}
+
+TEST_F(SessionTest, GatewayThatIsCutOffEndsEarlierSessionsWithItsLease) {
+  config.limits.session_lease = 1s;
+  start_cluster(2);
+  const std::string token = log_in();
+  RawConnection stream(get_url());
+  stream.start_stream(kCameraPath + "/live.ts", token);
+  gateways[1].reset();
+  EXPECT_EQ(stream.read_to_end(), "");
+  EXPECT_EQ(parse_body(send_get(kCameraPath, token))["error"], "session_unverified");
+  EXPECT_TRUE(is_accepted(kViewerToken, 0));
+  EXPECT_TRUE(is_accepted(log_in(), 0));
+}
+
+TEST(SessionVerifierTest, MostGatewaysRenewTheLeaseButDoNotStartIt) {
+  using Verdict = SessionVerifier::Verdict;
+  SessionVerifier verifier(60s);
+  const auto get_verdict = [&](Duration time, int up_peer_count) {
+    HealthSnapshot health;
+    for (int index = 0; index < 2; ++index) health.peers.push_back({.is_up = index < up_peer_count});
+    verifier.update_contact(MonotonicTime{time}, health, /*has_peer_records=*/true);
+    return verifier.get_verdict("token");
+  };
+  EXPECT_EQ(get_verdict(0s, 1), Verdict::kUnknown);
+  EXPECT_EQ(get_verdict(1s, 2), Verdict::kVerified);
+  EXPECT_EQ(get_verdict(100s, 1), Verdict::kCutOff);
+  EXPECT_EQ(get_verdict(159s, 0), Verdict::kCutOff);
+  EXPECT_EQ(get_verdict(160s, 0), Verdict::kUnknown);
+  EXPECT_EQ(get_verdict(161s, 2), Verdict::kVerified);
 }
 
 TEST_F(SessionTest, LogoutAndGroupsSurviveTheRestartOfTheOnlyGateway) {

@@ -52,14 +52,18 @@ class ConnectionSession {
       co_await (session->serve_requests(stop_requests.get_sender()) && session->supervise_connection(stop_requests));
     }
     if (session->moved_route_ == nullptr) co_return;
-    ServerThreads& threads = session->threads_;
-    const bool is_export = session->moved_route_->kind == RouteKind::kExport;
-    const asio::any_io_executor executor = (is_export ? threads.exports : threads.video).choose_executor();
+    const asio::any_io_executor executor = session->choose_executor();
     session->connection_.move_to_executor(executor);
     asio::co_spawn(executor, run_session(std::move(session)), asio::detached);
   }
 
  private:
+  asio::any_io_executor choose_executor() {
+    if (moved_route_->handler == handle_live_ts)
+      return server_.live_feeds.choose_executor(exchange_->camera, threads_.video);
+    return (moved_route_->kind == RouteKind::kExport ? threads_.exports : threads_.video).choose_executor();
+  }
+
   // Returns early, with moved_route_ set, for a request that another thread must answer.
   Task<> serve_requests(Mailbox<bool>::Sender stop_supervisor) {
     try {
@@ -126,8 +130,11 @@ class ConnectionSession {
 
   // A stream outlives the check at its start, so expiry, revocation, logout and eviction must reach it.
   [[nodiscard]] bool has_lost_access() const {
-    return exchange_ && exchange_->principal &&
-           (*exchange_->is_evicted || !server_.authenticate(exchange_->credential));
+    if (!exchange_ || !exchange_->principal) return false;
+    const bool is_unverified =
+        exchange_->principal->is_session() &&
+        server_.session_verifier.get_verdict(exchange_->credential) == SessionVerifier::Verdict::kUnknown;
+    return is_unverified || *exchange_->is_evicted || !server_.authenticate(exchange_->credential);
   }
 
   ServerState& server_;

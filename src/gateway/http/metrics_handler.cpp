@@ -1,6 +1,8 @@
 #include <prometheus/text_serializer.h>
 
+#include "core/random.h"
 #include "gateway/http/handlers.h"
+#include "gateway/http/request_parameters.h"
 
 namespace ridgeline {
 namespace {
@@ -57,6 +59,19 @@ GatewayReading read_gateway(Gateway& gateway, MonotonicTime now) {
   GatewayReading reading{.cameras = gateway.get_cameras(now), .health = gateway.get_health(now)};
   gateway.visit_metrics([&](std::string_view name, double value) { reading.node_metrics.emplace_back(name, value); });
   return reading;
+}
+
+// Each node is listed by the gateways that rank first for it among those that are up. A gateway that fails or is cut
+// off thus leaves no node unlisted, and neither does one that only Prometheus cannot reach.
+bool is_assigned(const HealthSnapshot& health, NodeId node) {
+  constexpr int kReporterCount = 2;
+  const auto get_rank = [seed = mix_seed(node.index, static_cast<std::uint64_t>(node.role))](NodeId gateway) {
+    return mix_seed(seed, gateway.index);
+  };
+  const auto own_rank = get_rank(health.self.node);
+  return std::ranges::count_if(health.peers, [&](const WiredNodeSnapshot& peer) {
+           return peer.is_up && get_rank(peer.node) < own_rank;
+         }) < kReporterCount;
 }
 
 void add_camera_metrics(const DirectoryIndex& directory, const CameraSnapshot& camera, MetricSet& metrics) {
@@ -173,15 +188,23 @@ void add_server_metrics(const ServerState& server, MetricSet& metrics) {
 }  // namespace
 
 Task<> handle_metrics(Exchange& exchange) {
+  const bool lists_all = get_boolean_parameter(exchange.connection.get_request(), "all");
   const GatewayReading reading = co_await exchange.server.call_gateway(read_gateway);
-  const auto format_metrics = [reading, directory = exchange.directory, &server = exchange.server] {
+  const auto format_metrics = [reading, lists_all, directory = exchange.directory, &server = exchange.server] {
     MetricSet metrics(*directory);
     for (const auto& [name, value] : reading.node_metrics) {
       metrics.add_sample("gateway_" + name, "Reported by the gateway's protocol code.", value);
     }
-    for (const CameraSnapshot& camera : reading.cameras) add_camera_metrics(*directory, camera, metrics);
+    const auto is_listed = [&](NodeId node) { return lists_all || is_assigned(reading.health, node); };
+    for (const CameraSnapshot& camera : reading.cameras) {
+      // Only this gateway knows its viewers, and a slow wired link can hide its cameras' video from the others.
+      const bool is_local = camera.viewer_count > 0 || camera.gateway == reading.health.self.node.index;
+      if (is_local || is_listed({Role::kCamera, camera.camera})) add_camera_metrics(*directory, camera, metrics);
+    }
     add_health_metrics(reading.health, metrics);
-    for (const FleetNode& node : server.fleet_monitor.get_nodes()) add_node_metrics(node, metrics);
+    for (const FleetNode& node : server.fleet_monitor.get_nodes()) {
+      if (is_listed(node.id)) add_node_metrics(node, metrics);
+    }
     add_server_metrics(server, metrics);
     return metrics.format_text();
   };

@@ -36,7 +36,7 @@ Task<> ServerState::follow_gateway() {
   const auto read_state = [this](Gateway& source, MonotonicTime now) {
     const std::optional<UtcTime> confirmed_utc = source.find_confirmed_utc(now);
     utc_offset_ = confirmed_utc.value_or(loop.get_clock().get_utc(now)).time_since_epoch() - now.time_since_epoch();
-    session_verifier.update_contact(source.get_health(now), records.is_caught_up());
+    session_verifier.update_contact(now, source.get_health(now), records.is_caught_up());
     return confirmed_utc.has_value();
   };
   asio::steady_timer timer(co_await asio::this_coro::executor);

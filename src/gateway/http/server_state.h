@@ -7,6 +7,7 @@
 #include "gateway/http/directory_index.h"
 #include "gateway/http/fleet_monitor.h"
 #include "gateway/http/io_threads.h"
+#include "gateway/http/live_feed_table.h"
 #include "gateway/http/login_limiter.h"
 #include "gateway/http/session_verifier.h"
 #include "gateway/http/shared_records.h"
@@ -81,11 +82,12 @@ class ServerState {
   // Used on the protocol thread only.
   Gateway* gateway = nullptr;
   ViewerPeers viewer_peers;
+  LiveFeedTable live_feeds;
   TerrainStore terrain;
   ServerCounters counters;
   LoginLimiter login_limiter{config.limits.max_failed_logins_per_minute};
   SharedRecords records{config.data_directory};
-  SessionVerifier session_verifier;
+  SessionVerifier session_verifier{config.limits.session_lease};
   ListWriter list_writer{static_cast<std::uint64_t>(draw_boot_id())};
   AuditLog audit_log{config.data_directory};
   FleetMonitor fleet_monitor;

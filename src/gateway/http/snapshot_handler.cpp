@@ -65,7 +65,7 @@ class SnapshotRequest {
     co_return *std::move(picture);
   }
 
-  // Also sets the response's Ridgeline-Age-Ms.
+  // Also sets the response's Ridgeline-Age-Ms and Ridgeline-Age-Unverified.
   Task<Snapshot> read_latest_picture(Duration max_age) {
     const CameraSnapshot camera = co_await read_camera(exchange_);
     LiveQueue queue(exchange_.connection.get_executor(), max_age);
@@ -91,6 +91,10 @@ class SnapshotRequest {
                                   camera.camera, max_age / 1s));
     }
     exchange_.connection.set_header("Ridgeline-Age-Ms", std::to_string(age / 1ms));
+    // The camera may have sent its first status during the waits.
+    const CameraSnapshot latest = co_await read_camera(exchange_);
+    exchange_.connection.set_header("Ridgeline-Age-Unverified",
+                                    camera.is_age_unverified || latest.is_age_unverified ? "true" : "false");
     co_return *std::move(picture_);
   }
 

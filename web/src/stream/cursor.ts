@@ -63,8 +63,8 @@ export class StreamCursor {
   private nextPrimingBlock: bigint | null = null;
   /** The newest block that a StreamStart has shown to predate the subscription. */
   private startBlock = 0n;
-  /** When the last "no_route" stall ended. A gateway beyond a partition may have cached video from that time. */
-  private noRouteEndTimeMs = -Infinity;
+  /** The last stall whose cause lay between the camera and the gateway. Video from before its end can come late. */
+  private outage: { endTimeMs: number; cause: WireCause } = { endTimeMs: -Infinity, cause: "no_route" };
   private resumeTimeMs: number;
   private overdueTimeMs: number;
   private readonly openBlocks = new Map<bigint, OpenBlock>();
@@ -184,7 +184,7 @@ export class StreamCursor {
         this.failoverCause = null;
         this.events.push({ type: "live", ...event });
       } else {
-        const cause = message.earliestCaptureTimeMs < this.noRouteEndTimeMs ? "no_route" : "slow_connection";
+        const cause = message.earliestCaptureTimeMs < this.outage.endTimeMs ? this.outage.cause : "slow_connection";
         this.reportMissing(block.id, block.id, this.failoverCause ?? cause);
         this.recoverBlock(event);
       }
@@ -205,7 +205,8 @@ export class StreamCursor {
     this.reportMissing(firstSkipped, block.id - 1n, block.skippedCause);
     this.nextBlock = block.id;
     this.isPriming = false;
-    if (this.stallCause === "no_route") this.noRouteEndTimeMs = nowMs;
+    if (this.stallCause === "no_route" || this.stallCause === "gateway_failover" || this.stallCause === "congestion")
+      this.outage = { endTimeMs: nowMs, cause: this.stallCause };
     this.stallCause = null;
     this.resumeTimeMs = earliestCaptureTimeMs;
   }
