@@ -243,6 +243,7 @@ paths:
           headers:
             Ridgeline-Capture-Time: {schema: {$ref: "#/components/schemas/Time"}}
             Ridgeline-Dates-Estimated: {description: Whether the capture time is an estimate., schema: {type: boolean}}
+            Ridgeline-Pose: {description: "The schema Pose as JSON, or null if it is unknown.", schema: {type: string}}
             Ridgeline-Age-Ms: {description: Absent with `at`., schema: {type: integer}}
             Ridgeline-Age-Unverified: {description: As in Camera. Absent with `at`., schema: {type: boolean}}
           content:
@@ -420,13 +421,357 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/holds/{id}:
-    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    parameters: [$ref: "#/components/parameters/Id"]
     delete:
       operationId: releaseHold
       summary: Let a hold's footage expire (operator role)
       description: After 503, repeat the request. 404 with the header Ridgeline-Confirmed then means that the release is confirmed.
       responses:
         "200": {$ref: "#/components/responses/Hold"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/detections:
+    post:
+      operationId: addDetection
+      summary: Report smoke in a picture (detector role)
+      description: Repeating it raises no second alarm. See incidents.md for grouping and limits.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [camera, time, box, score]
+              additionalProperties: false
+              properties:
+                camera: {type: integer}
+                time: {type: string, format: date-time, description: "The picture's Ridgeline-Capture-Time, in the last 24 h."}
+                box: {$ref: "#/components/schemas/Box"}
+                score: {type: number, minimum: 0, maximum: 1}
+                label: {type: string, minLength: 1, maxLength: 64, default: smoke}
+                pose:
+                  description: The picture's Ridgeline-Pose. Without it, only a fixed camera gives a bearing.
+                  allOf: [{$ref: "#/components/schemas/Pose"}]
+                aspect_ratio: {type: number, minimum: 0.1, maximum: 20, default: 1.778}
+                simulated: {type: boolean, default: false, description: For a drill. It is never grouped with real ones.}
+            example:
+              camera: 3
+              time: "2027-01-08T07:30:00Z"
+              box: {left: 0.45, top: 0.5, right: 0.5, bottom: 0.65}
+              score: 0.8
+              pose: {bearing_deg: 10, tilt_deg: 0, field_of_view_deg: 60, moving: false}
+      responses:
+        "200":
+          description: What has become of it
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  outcome: {type: string, enum: [created, grouped, dismissed, masked]}
+                  incident: {type: string, nullable: true, description: Null if it is masked.}
+                  bearing_deg: {type: number, nullable: true}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/detectors/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}}]
+    put:
+      operationId: reportDetector
+      summary: Report that a detector is analyzing pictures (detector role)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [timeout_s]
+              additionalProperties: false
+              properties:
+                timeout_s: {type: number, minimum: 1, maximum: 86400, description: Without a report in this time it has stopped.}
+                analyzed_count: {type: integer, description: Cameras in its last pass.}
+                failed_count: {type: integer, description: Those that gave no picture.}
+            example: {timeout_s: 120, analyzed_count: 398, failed_count: 2}
+      responses:
+        "200":
+          description: The detector
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Detector"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeDetector
+      summary: End the alert of a detector that was retired (operator role)
+      responses:
+        "200":
+          description: An empty object
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/detectors:
+    get:
+      operationId: listDetectors
+      summary: List the detectors that have reported
+      responses:
+        "200":
+          description: The detectors
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  detectors: {type: array, items: {$ref: "#/components/schemas/Detector"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/incidents:
+    post:
+      operationId: addIncident
+      summary: Add a confirmed incident that no detector has found (operator role)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: It needs a position or cameras.
+              additionalProperties: false
+              properties:
+                name: {type: string, minLength: 1, maxLength: 200}
+                position: {$ref: "#/components/schemas/NewPosition"}
+                cameras: {type: array, maxItems: 32, items: {type: integer}}
+                note: {type: string, minLength: 1, maxLength: 2000}
+                request_id: {$ref: "#/components/schemas/RequestId"}
+            example: {name: Bald Butte fire, position: {latitude_deg: 39.51, longitude_deg: -120.25}, cameras: [3]}
+      responses:
+        "200": {$ref: "#/components/responses/Incident"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listIncidents
+      summary: List the open incidents and those that changed in the last 24 h, newest first
+      parameters:
+        - {name: all, in: query, description: Includes the older ones., schema: {type: boolean, default: false}}
+        - name: cursor
+          in: query
+          description: From an earlier response. Lists only what has changed since, unless the response is `complete`.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The incidents
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  time: {$ref: "#/components/schemas/Time"}
+                  cursor: {type: string}
+                  complete: {type: boolean, description: The list replaces the earlier ones.}
+                  incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/incidents.geojson:
+    get:
+      operationId: getIncidentFeed
+      summary: List the confirmed and contained incidents as GeoJSON
+      parameters:
+        - {name: unconfirmed, in: query, description: Includes those too., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: A FeatureCollection
+          content:
+            application/geo+json:
+              schema:
+                type: object
+                properties:
+                  type: {type: string, enum: [FeatureCollection]}
+                  features: {type: array, items: {$ref: "#/components/schemas/IncidentFeature"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/incidents/{id}/changes:
+    parameters: [$ref: "#/components/parameters/Id"]
+    post:
+      operationId: changeIncident
+      summary: Confirm, dismiss, edit or annotate an incident (operator role)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                state:
+                  type: string
+                  enum: [confirmed, dismissed, contained, closed]
+                  description: A confirmed incident cannot be dismissed, and only it can be contained or closed.
+                name: {type: string, minLength: 1, maxLength: 200}
+                position: {$ref: "#/components/schemas/NewPosition"}
+                add_cameras: {type: array, maxItems: 32, items: {type: integer}}
+                remove_cameras: {type: array, maxItems: 32, items: {type: integer}}
+                note: {type: string, minLength: 1, maxLength: 2000}
+                revision: {type: integer, description: Gives 409 if the incident has another.}
+                request_id: {$ref: "#/components/schemas/RequestId"}
+            example: {state: contained, note: Engine 12 on scene}
+      responses:
+        "200": {$ref: "#/components/responses/Incident"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/incidents/{id}:
+    parameters: [$ref: "#/components/parameters/Id"]
+    get:
+      operationId: getIncident
+      summary: Describe an incident, with its changes and notes
+      responses:
+        "200": {$ref: "#/components/responses/Incident"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/incidents/{id}/picture.jpg:
+    parameters: [$ref: "#/components/parameters/Id", $ref: "#/components/parameters/PictureCamera"]
+    get:
+      operationId: getIncidentPicture
+      summary: Get a snapshot of up to 1,280 pixels, which the gateway decodes once for all consoles
+      parameters:
+        - {name: at, in: query, description: As for a snapshot., schema: {$ref: "#/components/schemas/Time"}}
+      responses:
+        "200": {$ref: "#/components/responses/Picture"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/masks:
+    post:
+      operationId: addMask
+      summary: Suppress the detections that lie where one of an incident's does (operator role)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [incident, camera, reason]
+              additionalProperties: false
+              properties:
+                incident: {type: string}
+                camera: {type: integer}
+                reason: {type: string, minLength: 1, maxLength: 200}
+                duration_h: {type: number, minimum: 0.001, maximum: 8784, default: 720}
+                request_id: {$ref: "#/components/schemas/RequestId"}
+            example: {incident: 5d1c7a90e3b2f648, camera: 3, reason: Sawmill}
+      responses:
+        "200": {$ref: "#/components/responses/Mask"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listMasks
+      summary: List the masks in force, newest first
+      responses:
+        "200":
+          description: The masks
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  masks: {type: array, items: {$ref: "#/components/schemas/Mask"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/masks/{id}:
+    parameters: [$ref: "#/components/parameters/Id"]
+    delete:
+      operationId: removeMask
+      summary: Remove a mask (operator role)
+      responses:
+        "200": {$ref: "#/components/responses/Mask"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/links:
+    post:
+      operationId: addLink
+      summary: Make a link that opens one incident or one camera without a login (operator role)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              description: It needs either an incident or a camera.
+              additionalProperties: false
+              properties:
+                name: {type: string, minLength: 1, maxLength: 200, description: Who it is for. Only operators see it.}
+                incident: {type: string}
+                camera: {type: integer}
+                notes: {type: boolean, default: false, description: Shows the incident's last 10 notes.}
+                duration_h: {type: number, minimum: 0.001, maximum: 8784, default: 24}
+                request_id: {$ref: "#/components/schemas/RequestId"}
+            example: {name: Engine 12, incident: 5d1c7a90e3b2f648, notes: true}
+      responses:
+        "200": {$ref: "#/components/responses/Link"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listLinks
+      summary: List the links in force, newest first (operator role)
+      responses:
+        "200":
+          description: The links
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/shared/{id}:
+    parameters: [$ref: "#/components/parameters/LinkToken"]
+    get:
+      operationId: openLink
+      summary: Describe what a link shows; cacheable for 5 s
+      security: []
+      responses:
+        "200":
+          description: The content
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  time: {$ref: "#/components/schemas/Time"}
+                  end: {$ref: "#/components/schemas/Time"}
+                  incident:
+                    type: object
+                    nullable: true
+                    properties:
+                      name: {type: string}
+                      state: {$ref: "#/components/schemas/IncidentState"}
+                      simulated: {type: boolean}
+                      started: {$ref: "#/components/schemas/Time"}
+                      position: {$ref: "#/components/schemas/FirePosition"}
+                      notes:
+                        type: array
+                        items: {type: object, properties: {time: {$ref: "#/components/schemas/Time"}, text: {type: string}}}
+                  cameras:
+                    type: array
+                    description: Empty once the incident is closed or dismissed.
+                    items: {type: object, properties: {id: {type: integer}, name: {type: string}}}
+                  frames: {type: array, description: Of the time-lapse., items: {$ref: "#/components/schemas/Time"}}
+                  gateways: {type: array, items: {type: string, format: uri}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/shared/{id}/picture.jpg:
+    parameters: [$ref: "#/components/parameters/LinkToken", $ref: "#/components/parameters/PictureCamera"]
+    get:
+      operationId: getLinkPicture
+      summary: Get the latest picture of the last hour, cacheable for 10 s, or a frame, for 60 s
+      security: []
+      parameters:
+        - {name: at, in: query, description: One of `frames`., schema: {$ref: "#/components/schemas/Time"}}
+      responses:
+        "200": {$ref: "#/components/responses/Picture"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/links/{id}:
+    parameters: [$ref: "#/components/parameters/Id"]
+    delete:
+      operationId: revokeLink
+      summary: Revoke a link at every gateway (operator role)
+      responses:
+        "200": {$ref: "#/components/responses/Link"}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/sites:
@@ -684,6 +1029,9 @@ components:
     CameraId:
       {name: id, in: path, required: true, schema: {type: string},
        description: "The camera's number, or its site id. A numeric site id needs the prefix `site:`."}
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+    LinkToken: {name: id, in: path, required: true, description: The link's token., schema: {type: string}}
+    PictureCamera: {name: camera, in: query, description: By default the first., schema: {type: integer}}
     Begin: {name: begin, in: query, required: true, schema: {$ref: "#/components/schemas/Time"}}
     End: {name: end, in: query, required: true, description: Exclusive., schema: {$ref: "#/components/schemas/Time"}}
     AllowIncomplete:
@@ -715,14 +1063,15 @@ components:
                   - 400: bad_request
                   - 401: unauthorized
                   - 403: forbidden, forbidden_origin
-                  - 404: not_found, unknown_camera, unknown_hold, unknown_node, no_footage, no_substream, no_terrain
+                  - 404: not_found, unknown_camera, unknown_hold, unknown_node, unknown_incident, unknown_link,
+                    no_footage, no_substream, no_terrain
                   - 405: method_not_allowed
                   - 409: conflict, camera_held, superseded, not_steerable, steering_failed, management_disabled,
                     node_unreachable, operation_unconfirmed, operation_failed
                   - 413 for a body, 431 for a header: too_large
                   - 422: unsupported_video, no_position
                   - 426: upgrade_required
-                  - 429: too_many_logins, too_many_connections
+                  - 429: too_many_logins, too_many_connections, too_many_detections
                   - 500: internal_error
                   - 503: unavailable, no_picture, busy, not_ready, session_unverified
                   - 504: command_expired, command_unconfirmed
@@ -731,7 +1080,7 @@ components:
                        too_many_connections, unknown_hold, unavailable, no_picture, no_substream, busy, not_ready, internal_error,
                        unknown_node, management_disabled, node_unreachable, operation_unconfirmed, operation_failed,
                        not_steerable, camera_held, superseded, steering_failed, command_expired, command_unconfirmed,
-                       session_unverified, no_terrain, no_position]
+                       session_unverified, no_terrain, no_position, unknown_incident, unknown_link, too_many_detections]
               message: {type: string}
     Text:
       description: Plain text
@@ -749,6 +1098,25 @@ components:
       description: The hold
       content:
         application/json: {schema: {$ref: "#/components/schemas/Hold"}}
+    Incident:
+      description: The incident
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/IncidentWithChanges"}}
+    Mask:
+      description: The mask
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Mask"}}
+    Link:
+      description: The link
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Link"}}
+    Picture:
+      description: The picture
+      headers:
+        Ridgeline-Capture-Time: {schema: {$ref: "#/components/schemas/Time"}}
+        Ridgeline-Dates-Estimated: {schema: {type: boolean}}
+      content:
+        image/jpeg: {schema: {type: string, format: binary}}
     Groups:
       description: The caller's groups
       content:
@@ -761,7 +1129,7 @@ components:
             type: object
             properties:
               name: {type: string}
-              role: {type: string, enum: [viewer, operator]}
+              role: {type: string, enum: [viewer, detector, operator]}
               token: {type: string, description: Accepted by every gateway.}
               expires: {type: string, format: date-time, nullable: true, description: Null for an API token.}
               gateways: {type: array, items: {type: string, format: uri}}
@@ -796,6 +1164,141 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         created_by: {type: string}
         created: {$ref: "#/components/schemas/Time"}
+    RequestId:
+      {type: string, minLength: 1, maxLength: 64,
+       description: "A random value. Repeating the request with it, at any gateway, has no second effect."}
+    Pose:
+      type: object
+      nullable: true
+      properties:
+        bearing_deg: {type: number}
+        tilt_deg: {type: number}
+        field_of_view_deg: {type: number}
+        moving: {type: boolean}
+    Box:
+      type: object
+      description: Fractions of the picture's width and height, from its top left corner.
+      properties: {left: {type: number}, top: {type: number}, right: {type: number}, bottom: {type: number}}
+    Detection:
+      type: object
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        box: {$ref: "#/components/schemas/Box"}
+        score: {type: number}
+        label: {type: string}
+        detector: {type: string, description: The account that posted it.}
+    Detector:
+      type: object
+      properties:
+        name: {type: string}
+        up: {type: boolean}
+        reported: {$ref: "#/components/schemas/Time"}
+        analyzed_count: {type: integer}
+        failed_count: {type: integer}
+    IncidentState: {type: string, enum: [unconfirmed, dismissed, confirmed, contained, closed]}
+    NewPosition:
+      type: object
+      required: [latitude_deg, longitude_deg]
+      properties:
+        latitude_deg: {type: number, minimum: -90, maximum: 90}
+        longitude_deg: {type: number, minimum: -180, maximum: 180}
+        radius_m: {type: number, minimum: 0, maximum: 100000}
+    FirePosition:
+      type: object
+      nullable: true
+      properties:
+        latitude_deg: {type: number}
+        longitude_deg: {type: number}
+        radius_m: {type: integer, nullable: true, description: Holds the fire with a probability of 95%.}
+        source: {type: string, enum: [terrain, bearings, dispatcher]}
+    Incident:
+      type: object
+      properties: &incident
+        <<: &incident_summary
+          id: {type: string}
+          name: {type: string}
+          state: {$ref: "#/components/schemas/IncidentState"}
+          state_by: {type: string, nullable: true}
+          simulated: {type: boolean}
+          revision: {type: integer, description: Rises with each change and each further camera's detection.}
+          started: {$ref: "#/components/schemas/Time"}
+          updated: {$ref: "#/components/schemas/Time"}
+          latest_note: {type: string, nullable: true}
+        position: {$ref: "#/components/schemas/FirePosition"}
+        cameras: {type: array, items: {type: integer}}
+        held: {type: boolean, description: The archive has confirmed the hold of its footage.}
+        sightings:
+          type: array
+          description: One for each camera that has detected it.
+          items:
+            type: object
+            properties:
+              camera: {type: integer}
+              bearing_deg: {type: number, nullable: true, description: Of the first detection.}
+              bearing_sigma_deg: {type: number, nullable: true}
+              first: {$ref: "#/components/schemas/Detection"}
+              latest: {$ref: "#/components/schemas/Detection"}
+    IncidentWithChanges:
+      type: object
+      properties:
+        <<: *incident
+        changes:
+          type: array
+          description: Oldest first.
+          items:
+            type: object
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              user: {type: string}
+              state: {type: string, nullable: true}
+              name: {type: string, nullable: true}
+              position: {$ref: "#/components/schemas/FirePosition"}
+              add_cameras: {type: array, items: {type: integer}}
+              remove_cameras: {type: array, items: {type: integer}}
+              note: {type: string, nullable: true}
+    IncidentFeature:
+      type: object
+      properties:
+        type: {type: string, enum: [Feature]}
+        id: {type: string}
+        geometry:
+          type: object
+          nullable: true
+          properties:
+            type: {type: string, enum: [Point]}
+            coordinates: {type: array, items: {type: number}}
+        properties:
+          type: object
+          properties:
+            <<: *incident_summary
+            radius_m: {type: integer, nullable: true}
+            position_source: {type: string, nullable: true}
+            cameras: {type: string, description: Their names.}
+            url: {type: string, nullable: true, description: Of the incident in the console.}
+    Mask:
+      type: object
+      properties:
+        id: {type: string}
+        camera: {type: integer}
+        bearing_deg: {type: number, nullable: true}
+        width_deg: {type: number}
+        reason: {type: string}
+        created_by: {type: string}
+        created: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+    Link:
+      type: object
+      properties:
+        id: {type: string}
+        name: {type: string}
+        incident: {type: string, nullable: true}
+        camera: {type: integer, nullable: true}
+        notes: {type: boolean}
+        created_by: {type: string}
+        created: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        token: {type: string}
+        path: {type: string, description: Of its page at any gateway.}
     Manifest:
       type: object
       description: A time-lapse has `picture_times` in place of `footage_s`, `spans` and every `gaps`.
@@ -858,14 +1361,7 @@ components:
       nullable: true
       description: The camera's last report, whose pose expires after 20 s. Null if it is fixed, or has not reported since the gateway started.
       properties:
-        pose:
-          type: object
-          nullable: true
-          properties:
-            bearing_deg: {type: number}
-            tilt_deg: {type: number}
-            field_of_view_deg: {type: number}
-            moving: {type: boolean}
+        pose: {$ref: "#/components/schemas/Pose"}
         holder: {type: string, nullable: true, description: The only operator who can steer now.}
         error: {type: string, nullable: true, description: Why the pose is unknown.}
     Site:

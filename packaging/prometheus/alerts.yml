@@ -168,6 +168,34 @@ groups:
         annotations:
           summary: "Nodes that still accept two mesh keys: {{ $value }}."
 
+  - name: ridgeline-incidents
+    rules:
+      - alert: RidgelineDetectorStopped
+        expr: max by (detector) (ridgeline_detector_up) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The smoke detector {{ $labels.detector }} has stopped analyzing pictures."
+      - alert: RidgelineAlarmUnanswered
+        expr: max(ridgeline_incident_unconfirmed_seconds) > 300
+        labels: {severity: critical}
+        annotations:
+          summary: "Nobody has confirmed or dismissed a smoke alarm for {{ $value | humanizeDuration }}."
+      - alert: RidgelineDetectionsRefused
+        expr: sum(increase(ridgeline_refused_detections_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateways refuse detections that exceed their limits."
+      - alert: RidgelineWebhookFailing
+        expr: max by (host) (ridgeline_webhook_pending_seconds) > 120
+        labels: {severity: critical}
+        annotations:
+          summary: "The webhook at {{ $labels.host }} has not accepted an incident for {{ $value | humanizeDuration }}."
+      - alert: RidgelineIncidentNotHeld
+        expr: max(ridgeline_incident_unheld_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive has not confirmed the hold of an incident's footage."
+
   - name: ridgeline-retention
     rules:
       - alert: RidgelineRetentionShortened

@@ -1,1 +1,1 @@
-ridgeline_add_library(archive ridgeline_wire Boost::headers SQLite::SQLite3 PkgConfig::XXHASH spdlog::spdlog)
+ridgeline_add_library(archive ridgeline_replication Boost::headers SQLite::SQLite3 PkgConfig::XXHASH spdlog::spdlog)

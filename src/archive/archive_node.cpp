@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/archive_server.h"
-#include "archive/ended_session_store.h"
 #include "archive/store_forwarder.h"
+#include "archive/table_store.h"
 #include "wire/peer_tunnel.h"
 
 namespace ridgeline {
@@ -48,7 +48,6 @@ class ArchiveNode final : public Node {
       environment_.links.handle_connected(now, peer.index);
     } else if (peer.role == Role::kGateway && !environment_.config.retired_nodes.contains(peer)) {
       environment_.gateways.insert(peer);
-      ended_sessions_.handle_gateway_connected(peer);
     } else {
       environment_.context.network->disconnect(peer);
       return;
@@ -64,7 +63,7 @@ class ArchiveNode final : public Node {
 
   void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
     if (forward_tunnel_message(*environment_.context.network, peer, message)) return;
-    if (ended_sessions_.handle_message(now, peer, message)) return;
+    if (environment_.gateways.contains(peer) && table_.handle_message(peer, message)) return;
     if (handle_forwarded_block(now, message)) return;
     const std::optional<ArchiveMessage> parsed = parse_message(message);
     const bool is_archive = environment_.links.is_peer(peer) && environment_.links.get_link(peer.index).is_connected;
@@ -88,13 +87,10 @@ class ArchiveNode final : public Node {
     if (!server_ && now >= reopen_time_) open_server(now);
     MonotonicTime deadline = environment_.links.poll(now);
     use_server(now, [&] { deadline = std::min(deadline, server_->poll(now)); });
-    return server_ ? std::min(deadline, ended_sessions_.save_changes(now)) : std::min(deadline, reopen_time_);
+    return server_ ? std::min(deadline, table_.save_changes(now)) : std::min(deadline, reopen_time_);
   }
 
-  void stop(MonotonicTime /*now*/) override {
-    if (server_) ended_sessions_.write_changes();
-    server_.reset();
-  }
+  void stop(MonotonicTime /*now*/) override { server_.reset(); }
 
   void visit_metrics(const MetricVisitor& visitor) const override {
     const auto visit = [&](std::string_view name, auto value) { visitor(name, static_cast<double>(value)); };
@@ -149,7 +145,7 @@ class ArchiveNode final : public Node {
       return;
     }
     is_index_corrupt_ = false;
-    ended_sessions_.load_file(now);
+    table_.load_file();
     // Requests that arrived without a server were dropped.
     for (const NodeId gateway : std::set(environment_.gateways)) environment_.reset_connection(now, gateway);
     for (ArchiveId node = 0; node < environment_.config.archive_count; ++node) {
@@ -183,7 +179,7 @@ class ArchiveNode final : public Node {
 
   ArchiveServer::Environment environment_;
   std::optional<ArchiveServer> server_;
-  EndedSessionStore ended_sessions_{environment_.context, environment_.gateways};
+  TableStore table_{environment_.context};
   std::uint64_t mount_generation_ = 0;
   bool is_index_corrupt_ = false;
   MonotonicTime reopen_time_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -14,7 +15,10 @@
 namespace ridgeline {
 
 // Each role includes the rights of the ones before it.
-enum class AccessRole : std::uint8_t { kViewer, kOperator };
+enum class AccessRole : std::uint8_t { kViewer, kDetector, kOperator };
+
+// By AccessRole.
+inline constexpr std::array<std::string_view, 3> kAccessRoleNames{"viewer", "detector", "operator"};
 
 struct ApiToken {
   std::string name;
@@ -28,6 +32,15 @@ struct UserAccount {
   AccessRole role = AccessRole::kViewer;
   // From hash_password().
   std::string password_hash;
+};
+
+// Receives each change of an incident; see docs/incidents.md.
+struct Webhook {
+  std::string url;
+  // "whsec_" and the signing key in base64.
+  std::string secret;
+  // Otherwise it gets an incident only once a dispatcher has confirmed it.
+  bool includes_unconfirmed = false;
 };
 
 // Where a node stands, for the console's map.
@@ -55,6 +68,7 @@ struct HttpDirectory {
   std::vector<std::string> gateway_urls;
   // The id column of the site list.
   std::map<NodeId, std::string> site_ids;
+  std::vector<Webhook> webhooks;
 };
 
 struct HttpLimits {

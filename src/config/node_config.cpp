@@ -179,9 +179,9 @@ void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& confi
 
 AccessRole read_access_role(const TomlTable& table) {
   const std::string text = table.find_string("role").value_or("viewer");
-  if (text == "operator") return AccessRole::kOperator;
-  if (text != "viewer") table.throw_error("role", R"(must be "viewer" or "operator")");
-  return AccessRole::kViewer;
+  const auto* const name = std::ranges::find(kAccessRoleNames, text);
+  if (name == kAccessRoleNames.end()) table.throw_error("role", R"(must be "viewer", "detector" or "operator")");
+  return static_cast<AccessRole>(name - kAccessRoleNames.begin());
 }
 
 HttpDirectory read_http_directory(const TomlTable& root, const TomlTable& keys) {
@@ -283,6 +283,10 @@ void read_accounts(const TomlTable& table, HttpDirectory& directory) {
   }
   for (const TomlTable& entry : table.get_tables("user")) {
     directory.users.push_back({get_string(entry, "name"), read_access_role(entry), get_string(entry, "password_hash")});
+  }
+  for (const TomlTable& entry : table.get_tables("webhook")) {
+    directory.webhooks.push_back(
+        {get_string(entry, "url"), get_string(entry, "secret"), entry.find_bool("unconfirmed").value_or(false)});
   }
 }
 

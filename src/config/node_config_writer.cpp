@@ -88,7 +88,7 @@ void add_camera(const NodeConfig& config, ConfigFiles& files) {
 
 toml::table make_account_table(const std::string& name, AccessRole role, const char* hash_key,
                                const std::string& hash) {
-  return toml::table{{"name", name}, {"role", role == AccessRole::kOperator ? "operator" : "viewer"}, {hash_key, hash}};
+  return toml::table{{"name", name}, {"role", kAccessRoleNames.at(static_cast<std::size_t>(role))}, {hash_key, hash}};
 }
 
 void append_table(toml::table& parent, std::string_view key, toml::table table) {
@@ -102,6 +102,9 @@ void add_http_directory(const HttpDirectory& directory, ConfigFiles& files) {
   for (const UserAccount& user : directory.users) {
     append_table(files.keys, "user", make_account_table(user.name, user.role, "password_hash", user.password_hash));
   }
+  for (const auto& [url, secret, includes_unconfirmed] : directory.webhooks)
+    append_table(files.keys, "webhook",
+                 toml::table{{"url", url}, {"secret", secret}, {"unconfirmed", includes_unconfirmed}});
   for (const MapSite& site : directory.sites) append_table(files.root, "site", make_map_site_table(site));
   toml::table site_ids;
   for (const auto& [id, site_id] : directory.site_ids) site_ids.insert(to_string(id), site_id);

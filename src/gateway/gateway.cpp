@@ -160,7 +160,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     if (monitor.is_peer(node) && archive->handle_forwarding_message(now, message)) return;
     if (node.role != Role::kArchive) return connections.handle_message(now, node, message);
     monitor.record_input(now, node);
-    if (peer_extension != nullptr && peer_extension->handle_archive_message(message)) return;
+    if (peer_extension != nullptr && peer_extension->handle_archive_message(node, message)) return;
     archive->handle_message(now, node, message);
   }
 
@@ -381,6 +381,10 @@ void Gateway::add_shared_viewers(MonotonicTime now, CameraId camera, int count) 
   implementation_->hub.add_shared_viewers(now, camera, count);
 }
 
+void Gateway::set_incident_cameras(MonotonicTime now, std::set<CameraId> cameras) {
+  implementation_->hub.set_incident_cameras(now, std::move(cameras));
+}
+
 std::uint64_t Gateway::get_pin_version(CameraId camera) const {
   return implementation_->directory.get_pin_version(camera);
 }
@@ -429,7 +433,8 @@ std::optional<CameraSnapshot> Gateway::get_camera(MonotonicTime now, CameraId ca
   if (!implementation_->cameras.contains(camera)) return std::nullopt;
   CameraSnapshot snapshot = implementation_->directory.get_camera(now, camera);
   snapshot.viewer_count = implementation_->hub.count_viewers(camera);
-  snapshot.is_watched = snapshot.is_watched || snapshot.is_pinned || implementation_->hub.has_demand(camera);
+  snapshot.is_watched = snapshot.is_watched || snapshot.is_pinned || implementation_->hub.has_demand(camera) ||
+                        implementation_->hub.has_incident(camera);
   snapshot.steering = implementation_->steering.find_state(now, camera);
   return snapshot;
 }

@@ -41,7 +41,7 @@ class PeerExtension {
   virtual bool handle_peer_message(NodeId peer, const Message& message) = 0;
   // The same for an archive node.
   virtual void handle_archive_connected(NodeId archive) = 0;
-  virtual bool handle_archive_message(const Message& message) = 0;
+  virtual bool handle_archive_message(NodeId archive, const Message& message) = 0;
 };
 
 // Joins the radio side to the archive, the peer gateways and the viewers. Holds only soft state.
@@ -66,6 +66,8 @@ class Gateway final : public Node {
   bool set_pinned(MonotonicTime now, CameraId camera, bool is_pinned);
   // For dispatchers that watch `camera` through another viewer's subscription. `count` is negative when they leave.
   void add_shared_viewers(MonotonicTime now, CameraId camera, int count);
+  // These rank as pinned cameras do, at this gateway, whatever their pins.
+  void set_incident_cameras(MonotonicTime now, std::set<CameraId> cameras);
 
   // What a gateway with a disk stores, and restores before any peer or camera connects.
   [[nodiscard]] std::uint64_t get_pin_version(CameraId camera) const;

@@ -287,13 +287,19 @@ void StreamHub::update_watched(MonotonicTime now, CameraId id) {
   const WatcherCounts counts = entry == cameras_.end()
                                    ? WatcherCounts{}
                                    : count_watchers(id, entry->second.subscribers, entry->second.shared_viewer_count);
-  receiver_.set_watcher_count(now, id, is_pinned.value_or(false) ? kMaxWatcherCount : counts.total);
+  receiver_.set_watcher_count(now, id, is_pinned.value_or(false) || has_incident(id) ? kMaxWatcherCount : counts.total);
   if (entry != cameras_.end() && entry->second.upstream) {
     entry->second.upstream->watcher_count = std::clamp(counts.upstream, 1, kMaxWatcherCount);
   }
   const auto requests_substream = [](const SubscriptionKind& kind) { return kind.options.requests_substream; };
   receiver_.set_substream_requested(
       now, id, entry != cameras_.end() && std::ranges::any_of(entry->second.kinds, requests_substream));
+}
+
+void StreamHub::set_incident_cameras(MonotonicTime now, std::set<CameraId> cameras) {
+  std::swap(incident_cameras_, cameras);
+  cameras.insert(incident_cameras_.begin(), incident_cameras_.end());
+  for (const CameraId id : cameras) update_watched(now, id);
 }
 
 std::optional<GatewayId> StreamHub::choose_location(MonotonicTime now, CameraId camera) const {

@@ -41,6 +41,8 @@ class StreamHub final : public Directory::Listener {
 
   // Tells the receiver, and at the next poll the peers that `camera` is fetched from, how many watch it.
   void update_watched(MonotonicTime now, CameraId camera);
+  void set_incident_cameras(MonotonicTime now, std::set<CameraId> cameras);
+  [[nodiscard]] bool has_incident(CameraId camera) const { return incident_cameras_.contains(camera); }
   // Sends stall notices and locations, and discards what is too old to be of use.
   void poll(MonotonicTime now);
 
@@ -105,6 +107,7 @@ class StreamHub final : public Directory::Listener {
   UpstreamRouter router_;
   ViewerOffload offload_;
   std::map<CameraId, Camera> cameras_;
+  std::set<CameraId> incident_cameras_;
   SubscriptionId last_upstream_id_ = 0;
   MonotonicTime next_suggestion_time_ = kDistantPast;
   std::size_t suggestion_count_ = 0;

@@ -26,7 +26,7 @@ constexpr const char* kMediaMtxPublisherFile = "mediamtx/publisher.password";
 
 constexpr const char* kAccountsTemplate =
     R"(# Who may use the gateways. After a change, run `ridgeline provision` again.
-# A role is "viewer" or "operator".
+# A role is "viewer", "detector" or "operator".
 #
 # [[user]]
 # name = "dispatch-1"
@@ -35,8 +35,12 @@ constexpr const char* kAccountsTemplate =
 #
 # [[token]]
 # name = "smoke-detector"
-# role = "viewer"
+# role = "detector"
 # token_hash = "..."  # from `ridgeline create-token FILE`
+#
+# [[webhook]]
+# url = "https://dispatch.example.org/ridgeline"
+# secret = "whsec_..."  # and the output of `openssl rand -base64 32`
 )";
 
 // Prometheus resolves the relative paths against this file's directory.

@@ -78,4 +78,16 @@ std::unique_ptr<VideoSource> add_pose_sei(std::unique_ptr<VideoSource> source, P
   return std::make_unique<PoseSeiSource>(std::move(source), std::move(find_pose));
 }
 
+std::string find_pose_text(const VideoFrame& frame) {
+  // The payload's type and size precede it.
+  const std::size_t payload_offset = get_nal_header_size(frame.codec) + 2;
+  const std::uint8_t header = frame.codec == Codec::kH264 ? kH264SeiHeader : kH265PrefixSeiHeader;
+  for (const ByteView unit : split_annex_b(frame.data.view())) {
+    if (unit.size() <= payload_offset || unit[0] != header) continue;
+    const std::string payload(unit.begin() + std::ptrdiff_t(payload_offset), unit.end() - 1);
+    if (payload.starts_with(kUuid)) return payload.substr(kUuid.size());
+  }
+  return "";
+}
+
 }  // namespace ridgeline

@@ -14,5 +14,7 @@ using PoseLookup = std::function<std::optional<Pose>(MonotonicTime capture_time)
 
 // Adds the pose to each H.264 or H.265 keyframe of `source`, and to each frame at which it changes.
 std::unique_ptr<VideoSource> add_pose_sei(std::unique_ptr<VideoSource> source, PoseLookup find_pose);
+// The JSON text of the frame's pose, which is "null" for an unknown one. Empty if the frame has no such message.
+std::string find_pose_text(const VideoFrame& frame);
 
 }  // namespace ridgeline

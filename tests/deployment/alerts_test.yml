@@ -395,3 +395,49 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: "Nodes that still accept two mesh keys: 1."
+
+  - name: A detector stops, an alarm waits, and a webhook fails
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_detector_up{instance="a", detector="north"}', values: 1 0x3}
+      - {series: 'ridgeline_detector_up{instance="b", detector="north"}', values: 1 1 0x2}
+      - {series: 'ridgeline_incident_unconfirmed_seconds{instance="a"}', values: 240+60x3}
+      - {series: 'ridgeline_incident_unheld_seconds{instance="a"}', values: 540+60x3}
+      - {series: 'ridgeline_webhook_pending_seconds{instance="a", host="cad.example"}', values: 60+60x3}
+      - {series: 'ridgeline_refused_detections_total{instance="a"}', values: 0 0 5x2}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: RidgelineDetectorStopped, exp_alerts: []}
+      - {eval_time: 1m, alertname: RidgelineAlarmUnanswered, exp_alerts: []}
+      - {eval_time: 1m, alertname: RidgelineIncidentNotHeld, exp_alerts: []}
+      - {eval_time: 1m, alertname: RidgelineWebhookFailing, exp_alerts: []}
+      - {eval_time: 1m, alertname: RidgelineDetectionsRefused, exp_alerts: []}
+      - eval_time: 2m
+        alertname: RidgelineDetectorStopped
+        exp_alerts:
+          - exp_labels: {severity: critical, detector: north}
+            exp_annotations:
+              summary: "The smoke detector north has stopped analyzing pictures."
+      - eval_time: 2m
+        alertname: RidgelineAlarmUnanswered
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "Nobody has confirmed or dismissed a smoke alarm for 6m 0s."
+      - eval_time: 2m
+        alertname: RidgelineIncidentNotHeld
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "The archive has not confirmed the hold of an incident's footage."
+      - eval_time: 2m
+        alertname: RidgelineWebhookFailing
+        exp_alerts:
+          - exp_labels: {severity: critical, host: cad.example}
+            exp_annotations:
+              summary: "The webhook at cad.example has not accepted an incident for 3m 0s."
+      - eval_time: 2m
+        alertname: RidgelineDetectionsRefused
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "Gateways refuse detections that exceed their limits."

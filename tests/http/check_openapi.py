@@ -8,6 +8,7 @@ import http.client
 import json
 import sys
 import urllib.parse
+from datetime import datetime, timezone
 from pathlib import Path
 
 import jsonschema
@@ -24,6 +25,8 @@ ARGUMENTS = {
 }
 # By the path of the collection.
 RESOURCE_IDS = {"/api/v1/nodes": "relay:7"}
+# They replace the fields of examples.
+BODY_FIELDS = {"time": datetime.now(timezone.utc).isoformat()}
 WEBSOCKET_HEADERS = {
     "Connection": "Upgrade",
     "Upgrade": "websocket",
@@ -65,11 +68,15 @@ def check_response(method, target, headers, body, expected_status, expected_resp
         assert response.getheader(name), (target, name)
     for content_type, content in expected_response.get("content", {}).items():
         assert response.headers.get_content_type() == content_type, (target, response.headers)
-        if content_type == "application/json":
+        if content_type.endswith("json"):
             reply = json.load(response)
             jsonschema.Draft4Validator(make_strict_schema(content["schema"])).validate(reply)
             if method == "POST" and "id" in reply:
                 RESOURCE_IDS[urllib.parse.urlsplit(target).path] = reply["id"]
+            if "outcome" in reply:
+                BODY_FIELDS["incident"] = reply["incident"]
+            if "path" in reply:
+                RESOURCE_IDS["/api/v1/shared"] = reply["token"]
     connection.close()
 
 
@@ -80,7 +87,10 @@ def check_operation(method, path, operation, path_parameters):
     status = int(min(responses))
     headers = {"Authorization": f"Bearer {sys.argv[3]}", **(WEBSOCKET_HEADERS if status == 101 else {})}
     request_body = operation.get("requestBody")
-    body = json.dumps(request_body["content"]["application/json"]["example"]) if request_body else None
+    body = None
+    if request_body:
+        example = request_body["content"]["application/json"]["example"]
+        body = json.dumps({name: BODY_FIELDS.get(name, value) for name, value in example.items()})
 
     def make_target(query):
         resource_id = RESOURCE_IDS.get(path.partition("/{id}")[0], 3)

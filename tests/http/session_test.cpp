@@ -71,7 +71,7 @@ TEST_F(SessionTest, GatewayThatReturnsAloneLearnsOfALogoutFromTheArchiveNodes) {
   const std::string other_token = log_in();
   stop_first_gateway();
   log_out(token, 1);
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("archive0/ended-sessions")); }));
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("archive0/table")); }));
   gateways[1].reset();
   start_first_gateway();
   EXPECT_TRUE(wait_until([&] { return !is_accepted(token, 0); }));
@@ -127,7 +127,7 @@ TEST(SessionVerifierTest, MostGatewaysRenewTheLeaseButDoNotStartIt) {
   const auto get_verdict = [&](Duration time, int up_peer_count) {
     HealthSnapshot health;
     for (int index = 0; index < 2; ++index) health.peers.push_back({.is_up = index < up_peer_count});
-    verifier.update_contact(MonotonicTime{time}, health, /*has_peer_records=*/true);
+    verifier.update_contact(MonotonicTime{time}, health, /*has_peer_records=*/true, /*archive_count=*/0);
     return verifier.get_verdict("token");
   };
   EXPECT_EQ(get_verdict(0s, 1), Verdict::kUnknown);

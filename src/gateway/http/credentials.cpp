@@ -47,6 +47,6 @@ bool verify_password(const std::string& password_hash, std::string_view password
   return crypto_pwhash_str_verify(password_hash.c_str(), password.data(), password.size()) == 0;
 }
 
-std::string_view to_string(AccessRole role) { return role == AccessRole::kOperator ? "operator" : "viewer"; }
+std::string_view to_string(AccessRole role) { return kAccessRoleNames.at(static_cast<std::size_t>(role)); }
 
 }  // namespace ridgeline

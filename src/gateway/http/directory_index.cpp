@@ -62,6 +62,12 @@ DirectoryIndex::DirectoryIndex(HttpDirectory entries, const Key& session_key) {
     }
   }
   for (const std::string& url : entries.gateway_urls) gateway_origins_.push_back(to_origin(url));
+  for (const Webhook& webhook : entries.webhooks) {
+    WebhookTarget target(webhook);
+    if (std::ranges::count(webhooks_, target.id, &WebhookTarget::id) > 0)
+      throw ConfigError(fmt::format("the url of a webhook at {} is listed twice", target.address.authority));
+    webhooks_.push_back(std::move(target));
+  }
 }
 
 std::optional<Principal> DirectoryIndex::authenticate(std::string_view credential, UtcTime now) const {

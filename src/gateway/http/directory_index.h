@@ -3,6 +3,7 @@
 #include <map>
 
 #include "config/http_config.h"
+#include "gateway/http/webhook_target.h"
 
 namespace ridgeline {
 
@@ -38,6 +39,7 @@ class DirectoryIndex {
   [[nodiscard]] std::optional<CameraId> find_camera(const std::string& site_id) const;
   // In the form that a browser sends as Origin.
   [[nodiscard]] const std::vector<std::string>& get_gateway_origins() const { return gateway_origins_; }
+  [[nodiscard]] const std::vector<WebhookTarget>& get_webhooks() const { return webhooks_; }
 
  private:
   [[nodiscard]] std::optional<Principal> authenticate_session(std::string_view token, UtcTime now) const;
@@ -49,6 +51,7 @@ class DirectoryIndex {
   std::map<NodeId, std::string> site_ids_;
   std::map<std::string, CameraId> cameras_by_site_id_;
   std::vector<std::string> gateway_origins_;
+  std::vector<WebhookTarget> webhooks_;
 };
 
 }  // namespace ridgeline

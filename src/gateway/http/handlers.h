@@ -49,6 +49,8 @@ std::span<const HttpRoute> get_routes();
 
 // Throws a 405 if only other methods have the request's path. Any other path leads to the static files.
 const HttpRoute& find_route(HttpConnection& connection);
+// The {id} in the path. Requires a route that has one.
+const std::string& get_path_id(const Exchange& exchange);
 // Adds the CORS headers, and throws a 403 for a foreign origin.
 void check_origin(Exchange& exchange);
 // Sets exchange.camera, and throws a 404 if the gateway has neither a key nor a site for it.
@@ -77,6 +79,13 @@ Task<> confirm_records(ServerState& server);
 
 // Throws a 404 if the gateway has no key for exchange.camera.
 Task<CameraSnapshot> read_camera(Exchange& exchange);
+
+// Requires that query.camera is exchange.camera.
+Task<Picture> read_picture(Exchange& exchange, PictureQuery query);
+// With its capture time.
+Task<> send_picture(Exchange& exchange, const Picture& picture);
+// Empty without terrain, if the base of `extent` is in the sky, or if too many wait.
+Task<std::optional<GroundPoint>> locate_extent(ServerState& server, MapSite site, Extent extent);
 
 HttpError make_busy_error(const SlotPool& pool);
 // Throws make_busy_error(pool) if `pool` is exhausted.

@@ -1,11 +1,10 @@
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "gateway/http/archive_call.h"
 #include "gateway/http/archive_reader.h"
 #include "gateway/http/credentials.h"
 #include "gateway/http/handlers.h"
+#include "gateway/http/incident_json.h"
 #include "gateway/http/request_parameters.h"
 #include "gateway/http/utc_text.h"
 
@@ -97,12 +96,11 @@ Task<> handle_add_hold(Exchange& exchange) {
 }
 
 Task<> handle_release_hold(Exchange& exchange) {
-  const std::string& text = exchange.connection.get_request().path_segments.back();
-  std::uint64_t id = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id, 16);
-  if (error != std::errc{} || end != text.data() + text.size()) throw make_unknown_hold_error();
+  const std::string& text = get_path_id(exchange);
+  const std::optional<std::uint64_t> id = parse_record_id(text);
+  if (!id) throw make_unknown_hold_error();
   return change_hold(exchange, "release_hold", {{"id", text}},
-                     [id](ArchiveClient& archive, MonotonicTime now, ArchiveClient::HoldCallback callback) {
+                     [id = *id](ArchiveClient& archive, MonotonicTime now, ArchiveClient::HoldCallback callback) {
                        archive.release_hold(now, id, std::move(callback));
                      });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/beast/core/flat_buffer.hpp>
+#include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -31,6 +32,21 @@ HttpError make_bad_request(const std::string& message);
 
 // Replaces invalid UTF-8, which a request or a configuration file may have supplied.
 std::string format_json(const Json& value);
+
+template <typename T, typename Convert = std::identity>
+Json convert_optional(const std::optional<T>& value, Convert convert = {}) {
+  return value ? Json(convert(*value)) : Json();
+}
+
+template <typename Range, typename Convert>
+Json convert_range(const Range& values, Convert convert) {
+  Json result = Json::array();
+  for (const auto& value : values) result.push_back(convert(value));
+  return result;
+}
+
+// To multiples of 1 / `scale`.
+inline double round_to(double value, double scale) { return std::round(value * scale) / scale; }
 
 // NOLINTNEXTLINE(bugprone-exception-escape): moving Beast's fields allocates only with unequal allocators.
 struct ParsedRequest {

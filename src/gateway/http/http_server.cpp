@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/http/connection_session.h"
+#include "gateway/http/incident_job.h"
 #include "gateway/http/load_monitor.h"
 #include "gateway/http/persistent_state.h"
+#include "gateway/http/webhook_sender.h"
 #include "runtime/terminal_text.h"
 
 namespace ridgeline {
@@ -46,10 +48,13 @@ class Server final : public HttpServer {
 
   void start(Gateway& gateway) override {
     state_.gateway = &gateway;
-    state_.records.start(std::bind_front(&Gateway::send_to_peer, &gateway),
-                         gateway.get_health(state_.get_now()).peers.size(),
-                         [this] { asio::co_spawn(acceptor_->get_executor(), state_.save_records(), asio::detached); });
-    gateway.set_peer_extension(state_.records);
+    const auto send_to_peer = std::bind_front(&Gateway::send_to_peer, &gateway);
+    const auto save_records = [this] {
+      asio::co_spawn(acceptor_->get_executor(), state_.save_records(), asio::detached);
+    };
+    state_.records.start(send_to_peer, gateway.get_health(state_.get_now()).peers.size(), save_records);
+    state_.table.start(send_to_peer, save_records);
+    gateway.set_peer_extension(state_.table);
     restore_gateway_state(state_.records, gateway, state_.get_now());
     asio::co_spawn(acceptor_->get_executor(), store_gateway_state(state_), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), accept_connections(), asio::detached);
@@ -57,6 +62,8 @@ class Server final : public HttpServer {
     asio::co_spawn(acceptor_->get_executor(), monitor_fleet(), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), retry_writes(), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), state_.follow_gateway(), asio::detached);
+    for (const auto run_task : {keep_incidents, hold_incident_footage, send_webhooks})
+      asio::co_spawn(state_.incident_worker.choose_executor(), run_task(state_), asio::detached);
     for (IoThreads* threads : list_threads()) threads->start_threads();
   }
 
@@ -77,8 +84,9 @@ class Server final : public HttpServer {
   }
 
  private:
-  std::array<IoThreads*, 5> list_threads() {
-    return {&threads_.requests, &threads_.video, &threads_.exports, &state_.workers, &state_.picture_workers};
+  std::array<IoThreads*, 6> list_threads() {
+    return {&threads_.requests, &threads_.video,         &threads_.exports,
+            &state_.workers,    &state_.picture_workers, &state_.incident_worker};
   }
 
   // Repeats the writes that a full or failing disk has refused.

@@ -2,7 +2,10 @@
 
 #include "core/random.h"
 #include "gateway/http/handlers.h"
+#include "gateway/http/incident_job.h"
+#include "gateway/http/incident_json.h"
 #include "gateway/http/request_parameters.h"
+#include "gateway/http/webhook_sender.h"
 
 namespace ridgeline {
 namespace {
@@ -185,6 +188,47 @@ void add_server_metrics(const ServerState& server, MetricSet& metrics) {
   metrics.add_sample("http_stream_sent_bytes_total", "Bytes sent in live streams.", counters.stream_sent_bytes.load());
 }
 
+void add_incident_metrics(ServerState& server, const DirectoryIndex& directory, MetricSet& metrics) {
+  const UtcTime now = server.get_utc();
+  const std::vector<IncidentPointer> incidents =
+      server.table.use_index([&](IncidentIndex& index) { return index.list_recent_incidents(now - 24h); });
+  const auto find_max_age_s = [&](const auto& is_selected) {
+    UtcTime oldest = now;
+    for (const IncidentPointer& incident : incidents) {
+      if (is_selected(*incident)) oldest = std::min(oldest, incident->revision_time);
+    }
+    return to_seconds(now - oldest);
+  };
+  for (const IncidentState state :
+       {IncidentState::kUnconfirmed, IncidentState::kConfirmed, IncidentState::kContained}) {
+    metrics.add_sample("incidents", "Open incidents.", std::ranges::count(incidents, state, &Incident::state),
+                       {{"state", std::string(to_string(state))}});
+  }
+  metrics.add_sample(
+      "incident_unconfirmed_seconds", "The longest that an alarm has waited for a dispatcher.",
+      find_max_age_s([](const Incident& incident) { return incident.state == IncidentState::kUnconfirmed; }));
+  metrics.add_sample("incident_unheld_seconds", "The longest that an incident has waited for its hold.",
+                     find_max_age_s(lacks_hold));
+  constexpr std::string_view kWebhookHelp = "The longest that an incident has waited for the webhook.";
+  metrics.add_family("webhook_pending_seconds", kWebhookHelp);
+  for (const WebhookTarget& target : directory.get_webhooks()) {
+    metrics.add_sample("webhook_pending_seconds", kWebhookHelp, find_max_age_s([&](const Incident& incident) {
+                         return is_delivery_pending(target, incident, now);
+                       }),
+                       {{"host", target.address.authority}, {"webhook", format_record_id(target.id)}});
+  }
+  constexpr std::string_view kDetectorHelp = "1 while the detector reports in time.";
+  metrics.add_family("detector_up", kDetectorHelp);
+  for (const DetectorReport& report :
+       server.table.use_index(std::mem_fn(&IncidentIndex::list_records<DetectorReport>))) {
+    if (!report.is_removed)
+      metrics.add_sample("detector_up", kDetectorHelp, report.is_up(now), {{"detector", report.name}});
+  }
+  metrics.add_sample("detections_total", "Detections that were accepted.", server.counters.detection_count.load());
+  metrics.add_sample("refused_detections_total", "Detections beyond a limit.",
+                     server.counters.refused_detection_count.load());
+}
+
 }  // namespace
 
 Task<> handle_metrics(Exchange& exchange) {
@@ -206,6 +250,7 @@ Task<> handle_metrics(Exchange& exchange) {
       if (is_listed(node.id)) add_node_metrics(node, metrics);
     }
     add_server_metrics(server, metrics);
+    add_incident_metrics(server, *directory, metrics);
     return metrics.format_text();
   };
   const std::string body = co_await call_on(exchange.server.workers.choose_executor(), format_metrics);

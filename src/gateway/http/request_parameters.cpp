@@ -23,6 +23,8 @@ FootageSpan check_range(FootageSpan range) {
   return range;
 }
 
+bool is_camera_id(const Json& id) { return id.is_number_unsigned() && id <= kMaxNodeIndex; }
+
 // Copying a value recurses.
 void check_depth(const nlohmann::json& value, int depth) {
   if (depth > kMaxJsonDepth)
@@ -72,6 +74,13 @@ bool get_boolean_parameter(const ParsedRequest& request, const std::string& name
   return text == "true";
 }
 
+CameraId choose_camera(const ParsedRequest& request, const std::vector<CameraId>& cameras) {
+  const int default_id = cameras.empty() ? 0 : static_cast<int>(cameras.front());
+  const CameraId camera = get_integer_parameter(request, "camera", default_id, 0, kMaxNodeIndex);
+  if (std::ranges::count(cameras, camera) > 0) return camera;
+  throw HttpError(http::status::not_found, "unknown_camera", "this incident or link has no such camera");
+}
+
 // A parser callback, and the insertion of keys into an ordered_json, would each take quadratic time.
 Json parse_json_body(const ParsedRequest& request) {
   const auto body = nlohmann::json::parse(request.message.body(), nullptr, /*allow_exceptions=*/false);
@@ -91,19 +100,46 @@ std::string get_string_field(const Json& object, const char* name, std::size_t m
 }
 
 FootageSpan get_range_fields(const Json& object) {
-  const auto get_time = [&](const char* name) {
-    return convert_utc(name, get_string_field(object, name, kMaxTimeBytes));
-  };
-  return check_range({get_time("begin"), get_time("end")});
+  return check_range({get_utc_field(object, "begin"), get_utc_field(object, "end")});
 }
 
-std::vector<CameraId> get_cameras_field(const Json& object) {
-  const auto is_camera_id = [](const Json& id) { return id.is_number_unsigned() && id <= kMaxNodeIndex; };
-  if (!object.contains("cameras") || !object["cameras"].is_array() ||
-      !std::ranges::all_of(object["cameras"], is_camera_id)) {
-    throw make_bad_request("cameras must be an array of camera ids");
+std::vector<CameraId> get_cameras_field(const Json& object, const char* name) {
+  if (!object.contains(name) || !object[name].is_array() || !std::ranges::all_of(object[name], is_camera_id))
+    throw make_bad_request(fmt::format("{} must be an array of camera ids", name));
+  return object[name];
+}
+
+CameraId get_camera_field(const Json& object) {
+  if (!object.contains("camera") || !is_camera_id(object["camera"]))
+    throw make_bad_request("camera must be a camera's id");
+  return object["camera"];
+}
+
+UtcTime get_utc_field(const Json& object, const char* name) {
+  return convert_utc(name, get_string_field(object, name, kMaxTimeBytes));
+}
+
+std::optional<double> find_number_field(const Json& object, const char* name, double min, double max) {
+  return object.contains(name) ? std::optional(get_number_field(object, name, min, max)) : std::nullopt;
+}
+
+double get_number_field(const Json& object, const char* name, double min, double max) {
+  if (!object.contains(name) || !object[name].is_number() || object[name] < min || object[name] > max)
+    throw make_bad_request(fmt::format("{} must be a number in [{}, {}]", name, min, max));
+  return object[name];
+}
+
+bool get_boolean_field(const Json& object, const char* name) {
+  if (!object.contains(name)) return false;
+  if (!object[name].is_boolean()) throw make_bad_request(fmt::format("{} must be true or false", name));
+  return object[name];
+}
+
+void check_fields(const Json& object, std::initializer_list<std::string_view> known_names) {
+  for (const auto& [name, value] : object.items()) {
+    if (std::ranges::count(known_names, name) == 0)
+      throw make_bad_request(fmt::format(R"(the field "{}" is none of {})", name, fmt::join(known_names, ", ")));
   }
-  return object["cameras"];
 }
 
 }  // namespace ridgeline

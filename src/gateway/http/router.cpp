@@ -4,6 +4,7 @@
 
 #include "gateway/http/credentials.h"
 #include "gateway/http/handlers.h"
+#include "gateway/http/incident_handlers.h"
 #include "gateway/http/request_parameters.h"
 
 namespace ridgeline {
@@ -15,6 +16,7 @@ constexpr auto kPost = http::verb::post;
 constexpr auto kPut = http::verb::put;
 constexpr auto kDelete = http::verb::delete_;
 constexpr auto kViewer = AccessRole::kViewer;
+constexpr auto kDetector = AccessRole::kDetector;
 constexpr auto kOperator = AccessRole::kOperator;
 constexpr auto kRoutes = std::to_array<HttpRoute>({
     {kGet, "/healthz", std::nullopt, handle_liveness, kProbe},
@@ -40,6 +42,24 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {kGet, "/api/v1/holds", kViewer, handle_list_holds},
     {kPost, "/api/v1/holds", kOperator, handle_add_hold},
     {kDelete, "/api/v1/holds/{id}", kOperator, handle_release_hold},
+    {kPost, "/api/v1/detections", kDetector, handle_add_detection},
+    {kGet, "/api/v1/detectors", kViewer, handle_list_detectors},
+    {kPut, "/api/v1/detectors/{id}", kDetector, handle_report_detector},
+    {kDelete, "/api/v1/detectors/{id}", kOperator, handle_remove_detector},
+    {kGet, "/api/v1/incidents", kViewer, handle_list_incidents},
+    {kPost, "/api/v1/incidents", kOperator, handle_add_incident},
+    {kGet, "/api/v1/incidents.geojson", kViewer, handle_incident_feed},
+    {kGet, "/api/v1/incidents/{id}", kViewer, handle_get_incident},
+    {kPost, "/api/v1/incidents/{id}/changes", kOperator, handle_change_incident},
+    {kGet, "/api/v1/incidents/{id}/picture.jpg", kViewer, handle_incident_picture},
+    {kGet, "/api/v1/masks", kViewer, handle_list_masks},
+    {kPost, "/api/v1/masks", kOperator, handle_add_mask},
+    {kDelete, "/api/v1/masks/{id}", kOperator, handle_remove_mask},
+    {kGet, "/api/v1/links", kOperator, handle_list_links},
+    {kPost, "/api/v1/links", kOperator, handle_add_link},
+    {kDelete, "/api/v1/links/{id}", kOperator, handle_revoke_link},
+    {kGet, "/api/v1/shared/{id}", std::nullopt, handle_open_link},
+    {kGet, "/api/v1/shared/{id}/picture.jpg", std::nullopt, handle_link_picture},
     {kGet, "/api/v1/cameras", kViewer, handle_list_cameras},
     {kGet, "/api/v1/cameras/{id}", kViewer, handle_get_camera},
     {kGet, "/api/v1/cameras/{id}/live.ts", kViewer, handle_live_ts, kLiveVideo},
@@ -99,7 +119,7 @@ Task<> authorize_request(Exchange& exchange, AccessRole required_role) {
 }
 
 Task<> resolve_camera(Exchange& exchange) {
-  const std::string& text = exchange.connection.get_request().path_segments[kIdSegmentIndex];
+  const std::string& text = get_path_id(exchange);
   // A number is always the camera's own, so a numeric site id needs the prefix.
   constexpr std::string_view kSitePrefix = "site:";
   std::optional<NodeId> id = parse_node_id("camera:" + text);
@@ -113,6 +133,10 @@ Task<> resolve_camera(Exchange& exchange) {
 }  // namespace
 
 std::span<const HttpRoute> get_routes() { return kRoutes; }
+
+const std::string& get_path_id(const Exchange& exchange) {
+  return exchange.connection.get_request().path_segments.at(kIdSegmentIndex);
+}
 
 const HttpRoute& find_route(HttpConnection& connection) {
   const http::verb method = connection.get_request().message.method();
@@ -158,6 +182,10 @@ Task<> check_camera(Exchange& exchange, CameraId camera) {
 }
 
 Task<> check_request(Exchange& exchange, const HttpRoute& route) {
+  // A crowd's idle connections must leave room for the dispatchers' streams.
+  const SlotPool& connections = exchange.server.connection_slots;
+  if (!route.required_role && 2 * connections.get_used_count() > connections.get_capacity())
+    exchange.connection.close_after_response();
   if (route.required_role) co_await authorize_request(exchange, *route.required_role);
   if (route.path.starts_with("/api/v1/cameras/")) co_await resolve_camera(exchange);
   if (route.kind != kLiveVideo) co_return;

@@ -36,7 +36,9 @@ Task<> ServerState::follow_gateway() {
   const auto read_state = [this](Gateway& source, MonotonicTime now) {
     const std::optional<UtcTime> confirmed_utc = source.find_confirmed_utc(now);
     utc_offset_ = confirmed_utc.value_or(loop.get_clock().get_utc(now)).time_since_epoch() - now.time_since_epoch();
-    session_verifier.update_contact(now, source.get_health(now), records.is_caught_up());
+    const HealthSnapshot health = source.get_health(now);
+    table.poll(health, confirmed_utc);
+    session_verifier.update_contact(now, health, records.is_caught_up(), table.count_synchronized(health.archives));
     return confirmed_utc.has_value();
   };
   asio::steady_timer timer(co_await asio::this_coro::executor);
@@ -54,24 +56,30 @@ std::optional<Principal> ServerState::authenticate(const std::string& credential
 
 Task<> ServerState::end_session(std::string token, UtcTime expiry) {
   const auto put_record = [this, key = make_session_key(token), expiry](Gateway& /*gateway*/, MonotonicTime /*now*/) {
+    table.put_records({{.key = key, .expiry = expiry + kClockMargin}});
     return records.put_record(key, {.expiry = expiry + kClockMargin});
   };
   co_await call_gateway(put_record);
 }
 
-Task<> ServerState::wait_for_records() const {
-  while (!records.is_caught_up() && get_now() - start_time_ < kRecordTimeout) {
+Task<> ServerState::wait_after_start(std::function<bool()> is_ready) const {
+  while (!is_ready() && get_now() - start_time_ < kRecordTimeout) {
     asio::steady_timer timer(co_await asio::this_coro::executor);
     co_await wait_for_timer(timer, kRecordPollInterval);
   }
 }
 
+Task<> ServerState::wait_for_records() const {
+  return wait_after_start([this] { return records.is_caught_up(); });
+}
+
+Task<> ServerState::wait_for_table() const {
+  return wait_after_start([this] { return table.is_caught_up(); });
+}
+
 Task<SessionVerifier::Verdict> ServerState::verify_session(std::string token) const {
-  while (session_verifier.get_verdict(token) == SessionVerifier::Verdict::kUnknown &&
-         get_now() - start_time_ < kRecordTimeout) {
-    asio::steady_timer timer(co_await asio::this_coro::executor);
-    co_await wait_for_timer(timer, kRecordPollInterval);
-  }
+  const auto has_verdict = [&] { return session_verifier.get_verdict(token) != SessionVerifier::Verdict::kUnknown; };
+  co_await wait_after_start(has_verdict);
   co_return session_verifier.get_verdict(token);
 }
 

@@ -4,11 +4,14 @@
 
 #include "gateway/gateway.h"
 #include "gateway/http/audit_log.h"
+#include "gateway/http/detection_limiter.h"
 #include "gateway/http/directory_index.h"
 #include "gateway/http/fleet_monitor.h"
+#include "gateway/http/gateway_table.h"
 #include "gateway/http/io_threads.h"
 #include "gateway/http/live_feed_table.h"
 #include "gateway/http/login_limiter.h"
+#include "gateway/http/picture_cache.h"
 #include "gateway/http/session_verifier.h"
 #include "gateway/http/shared_records.h"
 #include "gateway/http/shared_response.h"
@@ -26,6 +29,8 @@ struct ServerCounters {
   std::atomic<std::uint64_t> refused_connection_count = 0;
   std::atomic<std::uint64_t> refused_stream_count = 0;
   std::atomic<std::uint64_t> failed_login_count = 0;
+  std::atomic<std::uint64_t> detection_count = 0;
+  std::atomic<std::uint64_t> refused_detection_count = 0;
   std::atomic<std::uint64_t> stream_sent_bytes = 0;
   // Those of them that had waited for the viewer to make room.
   std::atomic<std::uint64_t> late_stream_bytes = 0;
@@ -72,6 +77,8 @@ class ServerState {
   Task<> end_session(std::string token, UtcTime expiry);
   // After a start, waits until the peers have sent the records that changed meanwhile, or are taken to be down.
   Task<> wait_for_records() const;
+  // The same for `table`.
+  Task<> wait_for_table() const;
   // After a start, waits as long for a verdict other than kUnknown.
   Task<SessionVerifier::Verdict> verify_session(std::string token) const;
   // Returns true once the records are on disk, or false if the disk fails or hangs.
@@ -87,8 +94,13 @@ class ServerState {
   ServerCounters counters;
   LoginLimiter login_limiter{config.limits.max_failed_logins_per_minute};
   SharedRecords records{config.data_directory};
+  GatewayTable table{loop, config.data_directory, records};
   SessionVerifier session_verifier{config.limits.session_lease};
-  ListWriter list_writer{static_cast<std::uint64_t>(draw_boot_id())};
+  // New at each start.
+  const std::uint64_t run_id = static_cast<std::uint64_t>(draw_boot_id());
+  ListWriter list_writer{run_id};
+  DetectionLimiter detection_limiter;
+  PictureCache pictures;
   AuditLog audit_log{config.data_directory};
   FleetMonitor fleet_monitor;
   SharedResponse camera_list;
@@ -102,17 +114,24 @@ class ServerState {
   SlotPool user_export_slots{(config.limits.max_export_count + 3) / 4, "exports of users"};
   SlotPool snapshot_slots{config.limits.max_snapshot_count, "snapshots"};
   SlotPool login_slots{kMaxPendingLoginCount, "logins"};
+  SlotPool location_slots{kMaxPendingLocationCount, "detections to locate"};
 
   // Large JSON bodies and file reads.
   IoThreads workers{2, "worker"};
   // Decoding and JPEG encoding.
   IoThreads picture_workers{std::clamp(std::thread::hardware_concurrency(), 2U, 8U), "picture", kBulkNiceness};
+  // Locates detections, and runs the jobs of incidents. It never waits behind pictures.
+  IoThreads incident_worker{1, "incident", kBulkNiceness};
   asio::thread_pool record_writer{1};
   // A thread of its own bounds the memory of Argon2, and keeps logins from delaying other work.
   asio::thread_pool password_worker{1};
 
  private:
   static constexpr std::size_t kMaxPendingLoginCount = 64;
+  // At 20 ms each, an alarm is delayed by at most 0.5 s. Beyond it, a detection gets no position from the terrain.
+  static constexpr std::size_t kMaxPendingLocationCount = 25;
+
+  Task<> wait_after_start(std::function<bool()> is_ready) const;
 
   MonotonicTime start_time_ = get_now();
   // UTC minus the monotonic time.

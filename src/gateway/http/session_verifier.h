@@ -22,11 +22,11 @@ class SessionVerifier {
   // `lease` counts from when the gateway last had contact, or reached most gateways.
   explicit SessionVerifier(Duration lease) : lease_(lease) {}
 
-  // Each gateway has every logout, and so has each archive node, which sends them before any other message.
-  void update_contact(MonotonicTime now, const HealthSnapshot& health, bool has_peer_records) {
-    const auto archive_count = std::ranges::count_if(health.archives, &WiredNodeSnapshot::is_up);
+  // Each gateway has every logout, and so has each archive node. `archive_count` of those are up and have sent theirs.
+  void update_contact(MonotonicTime now, const HealthSnapshot& health, bool has_peer_records,
+                      std::size_t archive_count) {
     const bool has_contact = (has_peer_records && std::ranges::all_of(health.peers, &WiredNodeSnapshot::is_up)) ||
-                             2 * archive_count > std::ssize(health.archives);
+                             2 * archive_count > health.archives.size();
     const bool reaches_most_gateways =
         2 * (1 + std::ranges::count_if(health.peers, &WiredNodeSnapshot::is_up)) > 1 + std::ssize(health.peers);
     const std::scoped_lock lock(mutex_);

@@ -7,7 +7,6 @@
 
 #include "core/error.h"
 #include "runtime/text_file.h"
-#include "wire/ended_sessions.h"
 
 namespace ridgeline {
 namespace {
@@ -18,7 +17,6 @@ constexpr int kFileVersion = 1;
 // A message is this version and type, and then one record as JSON. One without a record ends the whole table.
 // A proposal has its record under "proposal".
 constexpr std::array<std::uint8_t, 2> kMessagePrefix{1, 192};
-constexpr std::string_view kEndedSessionPrefix = "ended_session/";
 
 json describe_record(const std::string& key, const SharedRecord& record) {
   json result{{"key", key}, {"version", record.version}, {"value", record.value}};
@@ -46,11 +44,6 @@ Message make_message(std::string_view text) {
   message.header.assign(kMessagePrefix.begin(), kMessagePrefix.end());
   std::ranges::copy(text, std::back_inserter(message.header));
   return message;
-}
-
-std::optional<EndedSession> convert_to_ended_session(const std::string& key, const SharedRecord& record) {
-  if (!key.starts_with(kEndedSessionPrefix) || !record.expiry) return std::nullopt;
-  return EndedSession{key.substr(kEndedSessionPrefix.size()), *record.expiry};
 }
 
 }  // namespace
@@ -105,27 +98,6 @@ bool SharedRecords::handle_peer_message(NodeId peer, const Message& message) {
   }
 }
 
-void SharedRecords::handle_archive_connected(NodeId archive) {
-  archives_.insert(archive);
-  std::vector<EndedSession> sessions;
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [key, record] : records_) {
-    if (auto session = convert_to_ended_session(key, record)) sessions.push_back(*std::move(session));
-    if (sessions.size() == kMaxEndedSessionCount) send_(archive, encode_ended_sessions(std::exchange(sessions, {})));
-  }
-  if (!sessions.empty()) send_(archive, encode_ended_sessions(std::move(sessions)));
-}
-
-bool SharedRecords::handle_archive_message(const Message& message) {
-  const std::optional<std::vector<EndedSession>> sessions = parse_ended_sessions(message);
-  if (!sessions) return false;
-  bool has_changed = false;
-  for (const auto& [token_hash, expiry] : *sessions)
-    has_changed = put_record(make_ended_session_key(token_hash), {.expiry = expiry}) || has_changed;
-  if (has_changed) on_change_();
-  return true;
-}
-
 bool SharedRecords::put_record(const std::string& key, const SharedRecord& record) {
   // A greater counter proves nothing, since it may be that of a competing edit at this gateway.
   for (const auto& [writer, counter] : record.seen_edits) {
@@ -144,9 +116,6 @@ bool SharedRecords::put_record(const std::string& key, const SharedRecord& recor
   }
   // A peer's change is passed on too, since that peer may fail before it has told the others.
   for (const NodeId peer : peers_) send_(peer, message);
-  if (const std::optional<EndedSession> session = convert_to_ended_session(key, record)) {
-    for (const NodeId archive : archives_) send_(archive, encode_ended_sessions({*session}));
-  }
   return true;
 }
 
@@ -176,6 +145,16 @@ std::optional<SharedRecord> SharedRecords::find_record(const std::string& key) c
   const std::scoped_lock lock(mutex_);
   const auto entry = records_.find(key);
   return entry == records_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::vector<TableRecord> SharedRecords::list_ended_sessions() const {
+  std::vector<TableRecord> sessions;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, record] : records_) {
+    if (key.starts_with(kEndedSessionPrefix) && record.expiry)
+      sessions.push_back({.key = key, .expiry = *record.expiry});
+  }
+  return sessions;
 }
 
 void SharedRecords::save_records(UtcTime now) {

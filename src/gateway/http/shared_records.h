@@ -8,15 +8,15 @@
 
 #include "gateway/gateway.h"
 #include "gateway/http/shared_record.h"
+#include "replication/table_record.h"
 
 namespace ridgeline {
 
 std::string make_ended_session_key(const std::string& token_hash);
 
 // A small key-value table that every gateway holds in memory and on disk: ended sessions and users' camera groups.
-// A gateway sends a peer the whole table when they connect, and passes on each change. It does the same with the
-// ended sessions toward the archive nodes.
-class SharedRecords final : public PeerExtension {
+// A gateway sends a peer the whole table when they connect, and passes on each change.
+class SharedRecords {
  public:
   using Send = std::function<void(NodeId peer, Message message)>;
 
@@ -25,10 +25,9 @@ class SharedRecords final : public PeerExtension {
 
   // On the protocol thread. `on_change` is called whenever a peer has changed the table.
   void start(Send send, std::size_t peer_count, std::function<void()> on_change);
-  void handle_peer_connected(NodeId peer) override;
-  bool handle_peer_message(NodeId peer, const Message& message) override;
-  void handle_archive_connected(NodeId archive) override;
-  bool handle_archive_message(const Message& message) override;
+  // As in PeerExtension.
+  void handle_peer_connected(NodeId peer);
+  bool handle_peer_message(NodeId peer, const Message& message);
   // Merges `record` into the table. Returns false if that changes nothing, or if the record has expired.
   bool put_record(const std::string& key, const SharedRecord& record);
   // Puts the list `record` if the table has `base_version`. Returns whether the table now has `record`.
@@ -42,6 +41,7 @@ class SharedRecords final : public PeerExtension {
 
   // On any thread.
   [[nodiscard]] std::optional<SharedRecord> find_record(const std::string& key) const;
+  [[nodiscard]] std::vector<TableRecord> list_ended_sessions() const;
   // 0 without a record.
   [[nodiscard]] std::uint64_t get_version(const std::string& key) const;
   [[nodiscard]] bool has_unsaved_changes() const { return !path_.empty() && change_count_ != saved_change_count_; }
@@ -59,7 +59,6 @@ class SharedRecords final : public PeerExtension {
   std::size_t peer_count_ = 0;
   std::set<NodeId> peers_;
   std::set<NodeId> synchronized_peers_;
-  std::set<NodeId> archives_;
   // Whether each unfinished proposal has been applied.
   std::map<EditId, bool> proposals_;
   std::atomic<bool> is_caught_up_ = false;

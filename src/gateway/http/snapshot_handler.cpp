@@ -1,12 +1,14 @@
 #include <fmt/format.h>
 
 #include "gateway/http/archive_reader.h"
+#include "gateway/http/camera_pose.h"
 #include "gateway/http/handlers.h"
 #include "gateway/http/live_queue.h"
 #include "gateway/http/local_client.h"
 #include "gateway/http/request_parameters.h"
 #include "gateway/http/utc_text.h"
-#include "media/ffmpeg/snapshot.h"
+#include "media/frame_record.h"
+#include "steering/pose_sei.h"
 #include "wire/block_header.h"
 
 namespace ridgeline {
@@ -19,6 +21,7 @@ constexpr Duration kNextKeyframeTimeout = 3s;
 constexpr Duration kNewerKeyframeTimeout = 20ms;
 constexpr int kDefaultMaxAgeSeconds = 30;
 constexpr int kMaxWidth = 8192;
+constexpr std::size_t kMaxPoseBytes = 255;
 constexpr std::size_t kMaxNearbyBlockCount = 16;
 // By how much a camera's dates can be ahead of a gateway's while both are right.
 constexpr Duration kMaxDateLead = 1s;
@@ -42,13 +45,13 @@ const BlockHeader* find_block_at(const std::vector<Block>& blocks, UtcTime time)
 
 class SnapshotRequest {
  public:
-  explicit SnapshotRequest(Exchange& exchange)
+  SnapshotRequest(Exchange& exchange, const PictureQuery& query)
       : exchange_(exchange),
         server_(exchange.server),
-        max_width_(get_integer_parameter(exchange.connection.get_request(), "width", 0, 16, kMaxWidth)),
+        query_(query),
         host_(server_, exchange.connection.get_executor()) {}
 
-  Task<Snapshot> read_past_picture(UtcTime time) {
+  Task<Picture> read_past_picture(UtcTime time) {
     ArchiveReader& reader = open_archive();
     // Consecutive blocks can overlap, or be apart, by less than a hole.
     const ArchiveQuery query{exchange_.camera, time - kMinHoleDuration, time + kMinHoleDuration};
@@ -58,15 +61,14 @@ class SnapshotRequest {
     is_date_estimated_ = has_estimated_date(*header);
     time = std::max(header->capture_utc, std::min(time, header->capture_utc + header->duration - 1us));
     reader.select_range(time, time + 1us, std::nullopt, header->is_keyframe ? header->id : BlockId{});
-    std::optional<Snapshot> picture;
+    std::optional<Picture> picture;
     if (const std::optional<Block> keyframe = co_await reader.read_block())
       picture = co_await decode_archived(*keyframe);
     if (!picture) throw_for_empty_range(reader);
     co_return *std::move(picture);
   }
 
-  // Also sets the response's Ridgeline-Age-Ms and Ridgeline-Age-Unverified.
-  Task<Snapshot> read_latest_picture(Duration max_age) {
+  Task<Picture> read_latest_picture(Duration max_age) {
     const CameraSnapshot camera = co_await read_camera(exchange_);
     LiveQueue queue(exchange_.connection.get_executor(), max_age);
     LocalClient live_host(server_, exchange_.connection.get_executor());
@@ -84,38 +86,37 @@ class SnapshotRequest {
     const auto has_picture = [&] { return picture_ && get_age() <= max_age; };
     if (!has_picture() && has_recent_video(kLiveDeadline))
       co_await wait_for_keyframe(queue, camera.gop_duration, kNextKeyframeTimeout);
-    const Duration age = get_age();
     if (!has_picture()) {
       throw HttpError(http::status::service_unavailable, "no_picture",
                       fmt::format("camera {} has sent no keyframe that is known to be from the last {} s",
                                   camera.camera, max_age / 1s));
     }
-    exchange_.connection.set_header("Ridgeline-Age-Ms", std::to_string(age / 1ms));
     // The camera may have sent its first status during the waits.
     const CameraSnapshot latest = co_await read_camera(exchange_);
-    exchange_.connection.set_header("Ridgeline-Age-Unverified",
-                                    camera.is_age_unverified || latest.is_age_unverified ? "true" : "false");
+    picture_->is_age_unverified = camera.is_age_unverified || latest.is_age_unverified;
     co_return *std::move(picture_);
   }
 
   [[nodiscard]] bool is_date_estimated() const { return is_date_estimated_; }
-
- private:
+  // Of the latest picture.
   [[nodiscard]] Duration get_age() const { return server_.get_now() - capture_time_; }
 
+ private:
   // Any verified picture will do, so incomplete replies are accepted.
   ArchiveReader& open_archive() { return reader_.emplace(host_, exchange_.camera, /*allows_incomplete=*/true); }
 
-  Task<std::optional<Snapshot>> decode_blocks(std::vector<Block> blocks) {
+  Task<std::optional<Picture>> decode_blocks(std::vector<Block> blocks) {
     const SlotPool::Slot slot = acquire_slot(server_.snapshot_slots);
-    const auto encode = [blocks = std::move(blocks), max_width = max_width_] {
-      return make_jpeg_snapshot(blocks, max_width);
+    const auto encode = [blocks = std::move(blocks), query = query_]() -> std::optional<Picture> {
+      std::optional<Snapshot> snapshot = make_jpeg_snapshot(blocks, query.max_width, query.quantizer);
+      if (!snapshot) return std::nullopt;
+      return Picture{*std::move(snapshot), find_pose_text(parse_leading_keyframe(blocks.front().media))};
     };
     co_return co_await call_on(server_.picture_workers.choose_executor(), encode);
   }
 
-  Task<std::optional<Snapshot>> decode_archived(Block keyframe) {
-    std::optional<Snapshot> picture = co_await decode_blocks(std::vector(1, keyframe));
+  Task<std::optional<Picture>> decode_archived(Block keyframe) {
+    std::optional<Picture> picture = co_await decode_blocks(std::vector(1, keyframe));
     if (!picture) picture = co_await decode_blocks(co_await reader_->read_refresh_period(keyframe));
     co_return picture;
   }
@@ -134,7 +135,8 @@ class SnapshotRequest {
     if (!newest) co_return;
     picture_ = co_await decode_blocks(std::vector(1, newest->block));
     picture_block_ = newest->block.header.id;
-    if (picture_) capture_time_ = newest->capture_time + (picture_->capture_utc - newest->block.header.capture_utc);
+    if (picture_)
+      capture_time_ = newest->capture_time + (picture_->snapshot.capture_utc - newest->block.header.capture_utc);
   }
 
   // Whether the keyframe after `keyframe`, if any, is dated between it and `utc`. If not, a clock has stepped back, and
@@ -177,7 +179,7 @@ class SnapshotRequest {
     if (!confirmed_utc) co_return;
     const UtcTime utc = *confirmed_utc;
     ArchiveReader& reader = open_archive();
-    const UtcTime oldest = picture_ ? picture_->capture_utc + 1us : utc - max_age;
+    const UtcTime oldest = picture_ ? picture_->snapshot.capture_utc + 1us : utc - max_age;
     const ArchiveReader::Timeline timeline = co_await reader.read_timeline(oldest, utc);
     if (timeline.reply.spans.empty()) co_return;
     UtcTime end = timeline.reply.spans.back().end;
@@ -192,9 +194,9 @@ class SnapshotRequest {
       // The wall clocks may have stepped back since the picture was dated, so only its camera's clock bounds its age.
       const std::optional<MonotonicTime> capture_time = co_await find_capture_time(keyframe->header);
       if (!capture_time) co_return;
-      if (std::optional<Snapshot> picture = co_await decode_archived(*keyframe)) {
-        const Duration offset = picture->capture_utc - keyframe->header.capture_utc;
-        capture_time_ = std::min(now - (utc - picture->capture_utc), *capture_time + offset);
+      if (std::optional<Picture> picture = co_await decode_archived(*keyframe)) {
+        const Duration offset = picture->snapshot.capture_utc - keyframe->header.capture_utc;
+        capture_time_ = std::min(now - (utc - picture->snapshot.capture_utc), *capture_time + offset);
         picture_ = std::move(picture);
         co_return;
       }
@@ -204,34 +206,71 @@ class SnapshotRequest {
 
   Exchange& exchange_;
   ServerState& server_;
-  int max_width_;
+  PictureQuery query_;
   std::optional<ArchiveReader> reader_;
   LocalClient host_;
-  std::optional<Snapshot> picture_;
+  std::optional<Picture> picture_;
   // Of picture_.
   MonotonicTime capture_time_;
   BlockId picture_block_;
   bool is_date_estimated_ = false;
 };
 
+// A camera can send anything in its video.
+std::optional<Pose> parse_pose_text(const std::string& text) try {
+  return parse_pose(Json::parse(text.substr(0, kMaxPoseBytes), nullptr, /*allow_exceptions=*/false));
+} catch (const HttpError&) {
+  return std::nullopt;
+}
+
 }  // namespace
+
+Task<Picture> read_picture(Exchange& exchange, PictureQuery query) {
+  SnapshotRequest source(exchange, query);
+  Picture picture;
+  if (query.time) {
+    picture = co_await source.read_past_picture(*query.time);
+  } else {
+    picture = co_await source.read_latest_picture(query.max_age);
+    picture.age = source.get_age();
+  }
+  picture.is_date_estimated = source.is_date_estimated();
+  co_return picture;
+}
+
+Task<> send_picture(Exchange& exchange, const Picture& picture) {
+  exchange.connection.set_header("Ridgeline-Capture-Time", format_utc(picture.snapshot.capture_utc));
+  exchange.connection.set_header("Ridgeline-Dates-Estimated", picture.is_date_estimated ? "true" : "false");
+  const Bytes& file = picture.snapshot.file;
+  const std::string_view body(reinterpret_cast<const char*>(file.data()), file.size());
+  co_await exchange.connection.send_response(http::status::ok, "image/jpeg", body);
+}
 
 Task<> handle_snapshot(Exchange& exchange) {
   const ParsedRequest& request = exchange.connection.get_request();
-  SnapshotRequest source(exchange);
-  Snapshot picture;
+  PictureQuery query{.camera = exchange.camera, .max_width = get_integer_parameter(request, "width", 0, 16, kMaxWidth)};
   if (request.find_parameter("at")) {
-    picture = co_await source.read_past_picture(get_utc_parameter(request, "at"));
-    audit_request(exchange, "snapshot", {{"camera", exchange.camera}, {"at", format_utc(picture.capture_utc)}});
+    query.time = get_utc_parameter(request, "at");
   } else {
-    const int max_age_s = get_integer_parameter(request, "max_age_s", kDefaultMaxAgeSeconds, 1, 24h / 1s);
-    picture = co_await source.read_latest_picture(max_age_s * 1s);
-    audit_repeated_request(exchange, "snapshot", {{"camera", exchange.camera}});
+    query.max_age = get_integer_parameter(request, "max_age_s", kDefaultMaxAgeSeconds, 1, 24h / 1s) * 1s;
   }
-  exchange.connection.set_header("Ridgeline-Capture-Time", format_utc(picture.capture_utc));
-  exchange.connection.set_header("Ridgeline-Dates-Estimated", source.is_date_estimated() ? "true" : "false");
-  const std::string_view body(reinterpret_cast<const char*>(picture.file.data()), picture.file.size());
-  co_await exchange.connection.send_response(http::status::ok, "image/jpeg", body);
+  const Picture picture = co_await read_picture(exchange, query);
+  const UtcTime capture_utc = picture.snapshot.capture_utc;
+  std::optional<Pose> pose;
+  if (picture.pose_text.empty()) {
+    pose = co_await find_fixed_pose(exchange, capture_utc);
+  } else {
+    pose = parse_pose_text(picture.pose_text);
+  }
+  exchange.connection.set_header("Ridgeline-Pose", format_json(describe_pose(pose)));
+  if (picture.age) {
+    exchange.connection.set_header("Ridgeline-Age-Ms", std::to_string(*picture.age / 1ms));
+    exchange.connection.set_header("Ridgeline-Age-Unverified", picture.is_age_unverified ? "true" : "false");
+    audit_repeated_request(exchange, "snapshot", {{"camera", exchange.camera}});
+  } else {
+    audit_request(exchange, "snapshot", {{"camera", exchange.camera}, {"at", format_utc(capture_utc)}});
+  }
+  co_await send_picture(exchange, picture);
 }
 
 }  // namespace ridgeline

@@ -66,7 +66,8 @@ Task<> handle_static_file(Exchange& exchange) {
   const std::string version =
       fmt::format("\"{:x}-{:x}\"", fs::last_write_time(*path).time_since_epoch().count(), fs::file_size(*path));
   connection.set_header("ETag", version);
-  connection.set_header("Cache-Control", "no-cache");
+  // A crowd loads a link's page, whereas the console must follow an upgrade at once.
+  connection.set_header("Cache-Control", path->stem() == "share" ? "public, max-age=300" : "no-cache");
   connection.set_header("Referrer-Policy", "no-referrer");
   connection.set_header("Content-Security-Policy", make_content_security_policy(*exchange.directory));
   if (request.get_header(http::field::if_none_match) == version) {

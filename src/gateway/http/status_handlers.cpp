@@ -9,18 +9,6 @@
 namespace ridgeline {
 namespace {
 
-template <typename T, typename Convert = std::identity>
-Json convert_optional(const std::optional<T>& value, Convert convert = {}) {
-  return value ? Json(convert(*value)) : Json();
-}
-
-template <typename Range, typename Convert>
-Json convert_range(const Range& values, Convert convert) {
-  Json result = Json::array();
-  for (const auto& value : values) result.push_back(convert(value));
-  return result;
-}
-
 template <typename Range, typename Describe>
 Json describe_all(const DirectoryIndex& directory, const Range& values, Describe describe) {
   return convert_range(values, std::bind_front(describe, std::cref(directory)));

@@ -1,8 +1,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-#include <cmath>
-
+#include "gateway/http/camera_pose.h"
 #include "gateway/http/handlers.h"
 #include "gateway/http/request_parameters.h"
 
@@ -27,14 +26,6 @@ constexpr auto kActions = std::to_array<ActionSyntax>({
     {"save_preset", PtzAction::kSavePreset, {"preset"}},
     {"remove_preset", PtzAction::kRemovePreset, {"preset"}},
 });
-
-std::optional<double> find_number_field(const Json& body, const char* name, double min, double max) {
-  if (!body.contains(name)) return std::nullopt;
-  if (!body[name].is_number() || body[name] < min || body[name] > max) {
-    throw make_bad_request(fmt::format("{} must be a number in [{}, {}]", name, min, max));
-  }
-  return body[name].get<double>();
-}
 
 // Without `client`, each request is a client of its own.
 CommandId make_command_id(const std::string& operator_name, const Json& body) {
@@ -134,20 +125,13 @@ std::optional<HttpError> find_error(const SteeringReply& reply) {
   return std::nullopt;
 }
 
-double round_angle(double angle_deg) { return std::round(angle_deg * 100) / 100; }
-
 }  // namespace
 
 Json describe_steering(const SteeringState& state) {
   const auto convert_text = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
-  Json body{{"pose", nullptr}, {"holder", convert_text(state.holder)}, {"error", convert_text(state.error)}};
-  if (state.pose) {
-    body["pose"] = {{"bearing_deg", round_angle(state.pose->bearing_deg)},
-                    {"tilt_deg", round_angle(state.pose->tilt_deg)},
-                    {"field_of_view_deg", round_angle(state.pose->field_of_view_deg)},
-                    {"moving", state.pose->is_moving}};
-  }
-  return body;
+  return {{"pose", describe_pose(state.pose)},
+          {"holder", convert_text(state.holder)},
+          {"error", convert_text(state.error)}};
 }
 
 Task<> handle_steer(Exchange& exchange) {

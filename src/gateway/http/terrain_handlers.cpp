@@ -25,8 +25,6 @@ Task<std::string> use_terrain(ServerState& server, Function function) {
   co_return co_await call_on(server.picture_workers.choose_executor(), std::move(call));
 }
 
-double round_to(double value, double scale) { return std::round(value * scale) / scale; }
-
 std::string format_checksum(const TerrainFile& terrain) { return fmt::format("{:016x}", terrain.checksum); }
 
 Viewpoint make_viewpoint(const TerrainFile& terrain, const MapSite& site) {
@@ -97,6 +95,23 @@ std::string format_location(const MapSite& site, const Observation& observation,
 }
 
 }  // namespace
+
+Task<std::optional<GroundPoint>> locate_extent(ServerState& server, MapSite site, Extent extent) {
+  const SlotPool::Slot slot = server.location_slots.try_acquire();
+  if (!slot) co_return std::nullopt;
+  const auto locate = [&store = server.terrain, site, extent]() -> std::optional<GroundPoint> {
+    const std::shared_ptr<const TerrainFile> terrain = store.find_terrain();
+    if (!terrain) return std::nullopt;
+    const Viewpoint viewpoint = make_viewpoint(*terrain, site);
+    if (std::isnan(viewpoint.get_elevation_m())) return std::nullopt;
+    const std::optional<Location> location =
+        locate_point(viewpoint, {extent.bearing_deg, extent.bottom_deg, compute_bearing_sigma_deg(extent),
+                                 compute_elevation_sigma_deg(extent)});
+    if (!location) return std::nullopt;
+    return GroundPoint{location->position, location->radius_m, location->min_distance_m, location->max_distance_m};
+  };
+  co_return co_await call_on(server.incident_worker.choose_executor(), locate);
+}
 
 Task<> handle_get_terrain(Exchange& exchange) {
   // The console needs this for its map, so it must not wait behind snapshots.

@@ -26,4 +26,10 @@ std::shared_ptr<const TerrainFile> TerrainStore::load_terrain() {
   return terrain_;
 }
 
+std::shared_ptr<const TerrainFile> TerrainStore::find_terrain() try {
+  return load_terrain();
+} catch (const HttpError&) {
+  return nullptr;
+}
+
 }  // namespace ridgeline

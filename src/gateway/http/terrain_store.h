@@ -15,6 +15,8 @@ class TerrainStore {
 
   // Blocks while a changed file is read. Throws HttpError: 404 if it is absent or empty, 503 if damaged.
   std::shared_ptr<const TerrainFile> load_terrain();
+  // Returns null instead of throwing.
+  std::shared_ptr<const TerrainFile> find_terrain();
 
  private:
   std::filesystem::path path_;

@@ -10,9 +10,6 @@ namespace ridgeline {
 namespace {
 
 constexpr std::string_view kErrorContext = "cannot encode the picture";
-// On FFmpeg's scale from 2 (best) to 31. Thin smoke needs fine quantization.
-constexpr int kQuantizer = 3;
-
 constexpr std::int64_t kMaxDisplaySize = 16384;
 
 // Null if no picture of `frames` is whole. libavcodec withholds the pictures between a recovery point and its end.
@@ -116,10 +113,10 @@ Bytes encode_picture(AVFrame& picture, AVCodecID codec_id, LibavOptions options)
 
 }  // namespace
 
-std::optional<Snapshot> make_jpeg_snapshot(std::span<const Block> blocks, int max_width) {
-  return make_snapshot(blocks, [max_width](const AVFrame& picture, Codec /*codec*/) {
+std::optional<Snapshot> make_jpeg_snapshot(std::span<const Block> blocks, int max_width, int quantizer) {
+  return make_snapshot(blocks, [=](const AVFrame& picture, Codec /*codec*/) {
     const auto converted = convert_to_jpeg_format(picture, max_width);
-    converted->quality = kQuantizer * FF_QP2LAMBDA;
+    converted->quality = quantizer * FF_QP2LAMBDA;
     return encode_picture(*converted, AV_CODEC_ID_MJPEG, {{"flags", "+qscale+bitexact"}});
   });
 }

@@ -1,0 +1,4 @@
+pkg_check_modules(GEOGRAPHICLIB REQUIRED IMPORTED_TARGET geographiclib)
+
+ridgeline_add_library(incidents ridgeline_replication ridgeline_steering)
+target_link_libraries(ridgeline_incidents PRIVATE PkgConfig::GEOGRAPHICLIB PkgConfig::XXHASH)

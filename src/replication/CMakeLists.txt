@@ -1,0 +1,1 @@
+ridgeline_add_library(replication ridgeline_wire PkgConfig::XXHASH)

@@ -1,0 +1,2 @@
+pkg_check_modules(GEOGRAPHICLIB REQUIRED IMPORTED_TARGET geographiclib)
+ridgeline_add_test(incidents ridgeline_incidents PkgConfig::GEOGRAPHICLIB)

@@ -1,0 +1,1 @@
+ridgeline_add_test(replication ridgeline_replication ridgeline_testbed_simulator)
