@@ -29,7 +29,7 @@ class LoadMeter {
   // The node's price is its smoothed delay. The queue itself integrates any excess load, so no controller needs to, and
   // the price falls as soon as the queue drains. An idle hop adds nothing to a route's price.
   [[nodiscard]] Duration get_price() const { return from_seconds(price_s_); }
-  // The smoothed wait in the socket, beyond that of a node with CPU time to spare.
+  // The smoothed wait in the socket, beyond that of a node that keeps up.
   [[nodiscard]] Duration get_cpu_delay() const {
     return std::max(0us, from_seconds(socket_delay_s_) - kFreeSocketDelay);
   }
@@ -40,8 +40,9 @@ class LoadMeter {
   static constexpr Duration kSmoothingTime = 120ms;
   // Cameras may send as rarely as once per block.
   static constexpr Duration kSocketSmoothingTime = 500ms;
-  // The longest tick of the runtime.
-  static constexpr Duration kFreeSocketDelay = 4ms;
+  // A node that waits less still keeps up, in larger batches. The responses to a CPU delay cost more than such waits do
+  // (journal/cpu-shortage.md).
+  static constexpr Duration kFreeSocketDelay = 16ms;
   // A longer wait is a pause of the process, which says nothing about its load, unless the next wait is as long.
   static constexpr Duration kMaxLoneSocketDelay = 100ms;
   static constexpr Duration kMaxSocketDelay = 300ms;

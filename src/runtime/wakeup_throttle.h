@@ -10,8 +10,12 @@ namespace ridgeline {
 // hops, serves more frames. journal/cpu-shortage.md has the measurements.
 class WakeupThrottle {
  public:
-  // `lateness` is how long after its timer the process ran, which is its wait in the host's run queue.
-  void add_sample(Duration lateness) { lateness_ += (std::clamp(lateness, 0us, kMaxSleep) - lateness_) / kSampleCount; }
+  // `lateness` is how long after its timer the process ran. A standing run queue delays every wake-up. A burst of work
+  // or a hypervisor delays only some, and sleeping would not shorten those waits. So this tracks the lower tercile.
+  void add_sample(Duration lateness) {
+    const Duration step = (lateness_ + kFreeLateness) / kInverseStep;
+    lateness_ = std::clamp(lateness > lateness_ ? lateness_ + step : lateness_ - 2 * step, 0us, kMaxLateness);
+  }
 
   // A fair scheduler delays only the busiest processes, so the others learn of a shortage from `route_cpu_delay`.
   [[nodiscard]] Duration get_min_sleep(Duration route_cpu_delay) const {
@@ -21,11 +25,13 @@ class WakeupThrottle {
   }
 
  private:
-  static constexpr int kSampleCount = 16;
+  static constexpr int kInverseStep = 24;
   // Even with CPU time to spare, a process waits for the others that wake on the same tick.
   static constexpr Duration kFreeLateness = 1ms;
   // Sleeping delays only the frames of busy nodes, but the run queue delays all, so most of the wait should be sleep.
   static constexpr int kGain = 4;
+  // Limits the sleep to 8 ms. A longer one saves few wake-ups, and would itself count as the route's CPU delay.
+  static constexpr Duration kMaxLateness = 3ms;
   // The route's delay includes these sleeps. The gain is low enough that they end with the shortage.
   static constexpr Duration kFreeRouteDelay = 20ms;
   static constexpr int kInverseRouteGain = 5;

@@ -22,14 +22,14 @@ class CpuDelayTest : public testing::Test {
 
 TEST_F(CpuDelayTest, SumsTheRelaysWaitsAndEndsWithTheShortage) {
   EXPECT_EQ(measure_cpu_delay_ms(2ms, 2ms), 0);
-  const double one_relay_ms = measure_cpu_delay_ms(20ms, 2ms);
+  const double one_relay_ms = measure_cpu_delay_ms(32ms, 2ms);
   EXPECT_NEAR(one_relay_ms, 14, 3);
-  EXPECT_GT(measure_cpu_delay_ms(20ms, 23ms), one_relay_ms + 4);
+  EXPECT_GT(measure_cpu_delay_ms(32ms, 35ms), one_relay_ms + 4);
   EXPECT_EQ(measure_cpu_delay_ms(2ms, 2ms), 0);
 }
 
 TEST_F(CpuDelayTest, ALateWakeUpIsNoLoad) {
-  EXPECT_GT(measure_cpu_delay_ms(11ms, 12ms), 0);
+  EXPECT_EQ(measure_cpu_delay_ms(11ms, 12ms), 0);
   EXPECT_LT(mesh.get_mesh_node(TestMesh::kCamera).get_routing_table().find_route(0)->congestion_surcharge_m, 60);
 }
 
