@@ -238,7 +238,7 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=30, help="of generated footage; `reads` needs 9")
     parser.add_argument("--reads", default="", help="a regular expression that selects reads by name")
     options = parser.parse_args()
-    options.has_disks = "disks" in options.phases
+    options.has_disks = "disks" in options.phases or (options.directory / "archive-2" / "data" / "disk-0").exists()
     if "reads" in options.phases and REFILL_PHASES & set(options.phases):
         parser.error("a refill uses footage of zeros, which `reads` cannot decode")
     generate_archive(options)

@@ -6,6 +6,7 @@
 #include "archive/send_window.h"
 #include "core/node.h"
 #include "core/path_estimator.h"
+#include "core/random.h"
 #include "wire/archive_messages.h"
 
 namespace ridgeline::archive {
@@ -19,6 +20,11 @@ constexpr NodeId to_node_id(ArchiveId node) { return {Role::kArchive, node}; }
 
 // How much less often than a link in use an idle one is pinged.
 Duration get_idle_ping_delay(std::size_t archive_count);
+
+// The position, among a camera's holders, of the one that a gateway fetches block `key` from if all are equally near.
+constexpr std::size_t select_preferred_holder(BlockKey key, std::size_t holder_count) {
+  return mix_seed(key.camera, key.number) % holder_count;
+}
 
 // The connections of a gateway or an archive node to the archive nodes, with heartbeats.
 class ArchiveLinks {

@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "archive/queries.h"
+#include "archive/block_lister.h"
+#include "archive/inventory.h"
 
 namespace ridgeline::archive {
 namespace {
@@ -214,12 +215,17 @@ bool ArchiveServer::dispatch_gateway_message(MonotonicTime now, NodeId peer, con
   if (request == nullptr) return false;
   storage_.get_index().require_idle();
   storage_.get_store().take_unreadable_file();
-  ListReply reply = list_blocks(storage_, *request);
+  BlockLister lister(storage_.get_store(), *request);
+  ListReply reply = lister.list_page();
   if (storage_.get_index()->has_expired_after(request->camera, request->times.begin))
     send_message(peer, ExpiryNotice{reply.exchange});
   // Blocks that could not be listed are no gap.
   if (!storage_.get_store().take_unreadable_file()) reply.coverage = get_coverage(request->camera);
   send_message(peer, std::move(reply));
+  const ArchiveIds holders = environment_.links.get_placement().list_holders(request->camera);
+  lister.read_ahead([&](BlockNumber number) {
+    return holders[select_preferred_holder({request->camera, number}, holders.size())] == environment_.context.id.index;
+  });
   return true;
 }
 

@@ -33,15 +33,20 @@ std::vector<Extent> split_extent(const Extent& extent, const Record& record, Blo
 }  // namespace
 
 std::optional<StoredBlock> BlockStore::find_first_block(CameraId camera, BlockRange blocks, TimeRange times,
-                                                        TimeRange skipped) {
+                                                        TimeRange skipped, bool keyframes_only) {
   std::optional<StoredBlock> logged;
   const auto candidate = log_.get_blocks().lower_bound({camera, blocks.begin});
   if (candidate != log_.get_blocks().end() && candidate->first < BlockKey{camera, blocks.end}) {
     logged = candidate->second;
     blocks.end = candidate->first.number;
   }
+  const auto is_candidate = [&](const BlockHeader& header) {
+    return !keyframes_only || (header.is_keyframe && !skipped.contains(header.capture_utc));
+  };
   while (const std::optional<Extent> extent = find_first_extent(camera, blocks, times, skipped)) {
-    if (auto block = find_block_in_extent(*extent, std::max(blocks.begin, extent->blocks.begin))) return block;
+    if (auto block =
+            find_block_in_extent(*extent, {std::max(blocks.begin, extent->blocks.begin), blocks.end}, is_candidate))
+      return block;
     blocks.begin = extent->blocks.end;
   }
   return logged;
@@ -64,12 +69,18 @@ std::optional<Extent> BlockStore::find_first_extent(CameraId camera, BlockRange 
   return first;
 }
 
-std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent, BlockNumber number) {
+std::optional<StoredBlock> BlockStore::find_block_in_extent(
+    const Extent& extent, BlockRange blocks, const std::function<bool(const BlockHeader&)>& is_candidate) {
+  const BlockNumber number = blocks.begin;
   const auto directory = load_directory(extent);
   if (!directory) return std::nullopt;
   if (const Record* record = directory->get()) {
-    const auto entry = std::ranges::lower_bound(record->entries, number, {}, &RecordEntry::get_number);
+    auto entry = std::ranges::lower_bound(record->entries, number, {}, &RecordEntry::get_number);
     if (entry != record->entries.end() && get_key(entry->header) == BlockKey{extent.camera, number}) {
+      const BlockNumber end = std::min(blocks.end, extent.blocks.end);
+      while (is_candidate && !is_candidate(entry->header) && entry + 1 != record->entries.end() &&
+             entry[1].get_number() < end)
+        ++entry;
       return StoredBlock{*entry, extent.file};
     }
   }
@@ -121,10 +132,10 @@ std::size_t BlockStore::prefetch_media(CameraId camera, std::vector<BlockRange>&
 }
 
 void BlockStore::prefetch_directories(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped,
-                                      Duration stride, std::size_t max_count) {
+                                      Duration stride, std::size_t max_count, IoClass io_class) {
   index_->visit_extents(camera, blocks, [&](const Extent& extent) {
     if (!is_selected(extent, times, skipped) || !files_.has_file(extent.file)) return true;
-    cache_.prefetch_directory(extent.file, extent.record_offset);
+    cache_.prefetch_directory(extent.file, extent.record_offset, io_class);
     if (stride > 0s) {
       const UtcTime first = skipped.contains(extent.times.begin) ? skipped.end : extent.times.begin;
       const UtcTime last = first + std::max<Duration>(extent.times.end - 1us - first, 0us) / stride * stride;

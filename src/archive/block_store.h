@@ -14,11 +14,13 @@ class BlockStore {
  public:
   BlockStore(DataFiles& files, SegmentLog& log, IndexQueue& index) : files_(files), log_(log), index_(index) {}
 
-  // The first block in `blocks`. May skip blocks that do not overlap `times`, or that start in `skipped`.
+  // The first block in `blocks`. May skip blocks that do not overlap `times`, that start in `skipped`, or with
+  // `keyframes_only` that are no keyframes.
   std::optional<StoredBlock> find_first_block(CameraId camera, BlockRange blocks, TimeRange times = {},
-                                              TimeRange skipped = kNoTimes);
-  // Looks only in the record of `extent`.
-  std::optional<StoredBlock> find_block_in_extent(const Extent& extent, BlockNumber number);
+                                              TimeRange skipped = kNoTimes, bool keyframes_only = false);
+  // The first candidate among `blocks` in `extent`, or else the last block. Requires that `extent` has `blocks.begin`.
+  std::optional<StoredBlock> find_block_in_extent(const Extent& extent, BlockRange blocks,
+                                                  const std::function<bool(const BlockHeader&)>& is_candidate = {});
   // Empty if the media is damaged or unreadable.
   std::optional<SharedBytes> read_media(const StoredBlock& block);
   // Starts to read the media of the first blocks in `ranges`, which are in descending order, and removes those from
@@ -28,7 +30,7 @@ class BlockStore {
   // Starts to read the directories of the first `max_count` extents that find_first_block() would need for one block
   // every `stride` after `skipped`, or for all.
   void prefetch_directories(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped, Duration stride,
-                            std::size_t max_count);
+                            std::size_t max_count, IoClass io_class);
   // Prepares for sequential reads from block `key` on.
   void read_ahead(BlockKey key);
   ReadCache& get_cache() { return cache_; }

@@ -18,6 +18,9 @@ constexpr std::uint32_t kMaxKeyframeDistance = 1024;
 
 // Round trips that differ by less are those of one site.
 constexpr Duration kRoundTripResolution = 5ms;
+// More than a seek needs.
+constexpr std::size_t kMinLongReadBlockCount = 16;
+constexpr Duration kMaxHealthyQueueDelay = 50ms;
 
 // Indexed like the camera's holders.
 using ReplicaSet = std::bitset<kMaxHolderCount>;
@@ -205,18 +208,31 @@ class PageRequest final : public ClientRequest {
     }
   }
 
-  // Prefers replicas that listed the block, and then near ones. One whose list was not awaited may have it too. Among
-  // equals, a camera keeps its replica, which reads ahead, and keyframes are spread over the disks of all.
-  [[nodiscard]] std::optional<std::size_t> select_source(const PageSlot& slot) const {
+  // The healthy replicas whose lists the quorum has not waited for. In a long read, passing over the one that was
+  // merely last would waste what it has read ahead.
+  [[nodiscard]] ReplicaSet find_presumed_holders(MonotonicTime now) const {
+    ReplicaSet holders;
+    if (page_.slots.size() < kMinLongReadBlockCount) return holders;
+    for (std::size_t replica = 0; replica < replicas_.size(); ++replica) {
+      const ArchiveLinks::Link& link = links_.get_link(replicas_[replica]);
+      holders[replica] = !list_query_->get_members()[replica].reply && link.is_responsive() &&
+                         link.pong->is_reconciled && link.round_trip.get_queue_delay(now) < kMaxHealthyQueueDelay;
+    }
+    return holders;
+  }
+
+  // Prefers `holders`, and then near replicas. One whose list was not awaited may have the block too. Among equals, a
+  // camera keeps its replica, which reads ahead, and keyframes are spread over the disks of all.
+  [[nodiscard]] std::optional<std::size_t> select_source(const PageSlot& slot, ReplicaSet holders) const {
     const std::uint64_t rotation =
-        mix_seed(query_.camera, query_.keyframes_only ? slot.listed.number : 0) % replicas_.size();
+        select_preferred_holder({query_.camera, query_.keyframes_only ? slot.listed.number : 0}, replicas_.size());
     std::optional<std::size_t> best;
     for (std::size_t step = 0; step < replicas_.size(); ++step) {
       const std::size_t replica = (rotation + step) % replicas_.size();
       const ArchiveLinks::Link& link = links_.get_link(replicas_[replica]);
       if (slot.tried[replica] || !link.is_established()) continue;
-      const bool is_better = !best || (slot.holders[replica] != slot.holders[*best]
-                                           ? slot.holders[replica]
+      const bool is_better = !best || (holders[replica] != holders[*best]
+                                           ? holders[replica]
                                            : link.round_trip.get_base_delay() + kRoundTripResolution <
                                                  links_.get_link(replicas_[*best]).round_trip.get_base_delay());
       if (is_better) best = replica;
@@ -232,8 +248,10 @@ class PageRequest final : public ClientRequest {
     };
     std::map<ArchiveId, Fetch> fetches;
     bool has_remaining_blocks = false;
+    const ReplicaSet presumed_holders = find_presumed_holders(now);
     for (auto& [number, slot] : page_.slots) {
-      const std::optional<std::size_t> source = slot.block ? std::nullopt : select_source(slot);
+      const std::optional<std::size_t> source =
+          slot.block ? std::nullopt : select_source(slot, slot.holders | presumed_holders);
       if (!slot.block && !source && (slot.holders & ~slot.tried).any()) has_lost_source_ = true;
       if (!source) continue;
       has_remaining_blocks = true;

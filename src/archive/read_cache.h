@@ -20,8 +20,9 @@ class ReadCache {
   void prefetch_directory(FileNumber file, std::uint64_t offset, IoClass io_class = IoClass::kRead);
   // Makes the next access read the disk.
   void evict_directory(FileNumber file, std::uint64_t offset) { directories_.erase({file, offset}); }
-  // Loads a whole record into the page cache.
+  // These two only load the page cache. The second yields to clients' reads, and requires a committed block.
   void read_record_ahead(FileNumber file, std::uint64_t offset);
+  void read_block_ahead(const StoredBlock& block);
 
   // Not verified. Empty if it is unreadable.
   std::optional<SharedBytes> get_media(const StoredBlock& block);
@@ -40,10 +41,14 @@ class ReadCache {
 
   DiskTaskPointer<Directory> start_directory_read(Location location, IoClass io_class);
   DiskTaskPointer<MediaRun> start_media_read(std::span<const StoredBlock> blocks, IoClass io_class);
+  // Does nothing if it has lately been called for `location`.
+  void start_read_ahead(Location location, IoClass io_class, std::function<std::monostate(FileReader&)> read);
   void remove_expired_entries();
 
   DataFiles& files_;
   std::map<Location, std::weak_ptr<DiskTask<Directory>>> directories_;
+  // Those of them that were started in the background.
+  std::set<Location> background_directories_;
   std::deque<DiskTaskPointer<Directory>> recent_directories_;
   std::deque<std::pair<Location, DiskTaskPointer<>>> recent_read_aheads_;
   std::map<Location, std::weak_ptr<DiskTask<MediaRun>>> media_;

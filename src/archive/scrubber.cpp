@@ -128,7 +128,7 @@ void Scrubber::check_suspect_block() {
   store_.take_unreadable_file();
   // Not as a client's reads, to which the scrub yields.
   store_.get_cache().prefetch_directory(extent->file, extent->record_offset, IoClass::kBackground);
-  if (const std::optional<StoredBlock> block = store_.find_block_in_extent(*extent, number)) {
+  if (const std::optional<StoredBlock> block = store_.find_block_in_extent(*extent, {number})) {
     const auto read = store_.get_cache().prefetch_media({&*block, 1}, IoClass::kBackground);
     store_.read_media(*block);
   }

@@ -8,6 +8,18 @@ namespace {
 constexpr std::size_t kMaxQueuedRequests = 16384;
 constexpr std::size_t kMaxTimelineRows = 8192;
 
+EstimateNotice list_estimates(ExtentIndex& index, std::span<const Extent> log_extents, const TimelineRequest& request,
+                              const TimelineReply& reply) {
+  const TimeRange times{request.times.begin, reply.end};
+  std::vector<TimeRange> estimated = index.list_estimated_times(request.camera, times);
+  for (const Extent& extent : log_extents) {
+    if (extent.has_estimated_dates) estimated.push_back(extent.times);
+  }
+  return {request.exchange, merge_time_ranges(std::move(estimated), times, kMinHoleDuration)};
+}
+
+}  // namespace
+
 TimelineReply list_footage(ExtentIndex& index, std::span<const Extent> log_extents, const TimelineRequest& request) {
   TimelineReply reply{.exchange = request.exchange, .end = request.times.end};
   std::vector<TimeRange> footage;
@@ -34,18 +46,6 @@ TimelineReply list_footage(ExtentIndex& index, std::span<const Extent> log_exten
   reply.footage = merge_time_ranges(std::move(footage), request.times, kMinHoleDuration);
   return reply;
 }
-
-EstimateNotice list_estimates(ExtentIndex& index, std::span<const Extent> log_extents, const TimelineRequest& request,
-                              const TimelineReply& reply) {
-  const TimeRange times{request.times.begin, reply.end};
-  std::vector<TimeRange> estimated = index.list_estimated_times(request.camera, times);
-  for (const Extent& extent : log_extents) {
-    if (extent.has_estimated_dates) estimated.push_back(extent.times);
-  }
-  return {request.exchange, merge_time_ranges(std::move(estimated), times, kMinHoleDuration)};
-}
-
-}  // namespace
 
 bool TimelineServer::add_request(NodeId gateway, const TimelineRequest& request) {
   if (requests_.size() >= kMaxQueuedRequests) return false;

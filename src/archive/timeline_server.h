@@ -6,6 +6,9 @@
 
 namespace ridgeline::archive {
 
+// Does a bounded amount of work, and says where it stopped. Leaves `coverage` to the caller.
+TimelineReply list_footage(ExtentIndex& index, std::span<const Extent> log_extents, const TimelineRequest& request);
+
 // Answers timeline requests in turn, on the index's thread: a camera's month has 46,000 rows.
 class TimelineServer {
  public:

@@ -30,11 +30,15 @@ NalKind classify_h265_type(unsigned type) {
   return type == 35 || type == 38 ? NalKind::kPadding : NalKind::kOther;
 }
 
-// Returns stream.size() if there is none.
+// Returns stream.size() if there is none. A vectorized search for the last byte is several times faster than memmem().
 std::size_t find_start_code(ByteView stream) {
-  if (stream.empty()) return 0;
-  const void* match = memmem(stream.data(), stream.size(), kStartCode.data(), kStartCode.size());
-  return match ? static_cast<std::size_t>(static_cast<const std::uint8_t*>(match) - stream.data()) : stream.size();
+  for (std::size_t end = kStartCode.size() - 1; end < stream.size(); ++end) {
+    const void* match = std::memchr(&stream[end], kStartCode.back(), stream.size() - end);
+    if (match == nullptr) break;
+    end = static_cast<std::size_t>(static_cast<const std::uint8_t*>(match) - stream.data());
+    if (stream[end - 1] == 0 && stream[end - 2] == 0) return end - 2;
+  }
+  return stream.size();
 }
 
 void copy_prefixed_nal_units(ByteReader& reader, std::size_t count, std::size_t length_field_bytes, Bytes& stream) {

@@ -1,5 +1,7 @@
 // Boots an archive node's storage from mutated segment and chunk files, then indexes, compacts, scrubs and reads them.
-#include "archive/queries.h"
+#include "archive/block_lister.h"
+#include "archive/inventory.h"
+#include "archive/timeline_server.h"
 #include "fuzz/support.h"
 #include "testbed/simulator/simulated_file_system.h"
 
@@ -42,9 +44,10 @@ std::size_t read_all_blocks(Storage& storage) {
   std::size_t block_count = 0;
   for (const auto& [camera, blocks, age, is_held] :
        list_inventory(storage, {}, {}, 1, Placement(kConfig.archive_count)).ranges) {
-    list_footage(storage, {.camera = camera});
+    list_footage(storage.get_index().wait_for_index(), storage.get_store().list_log_extents(camera),
+                 {.camera = camera});
     const ListRequest request{.camera = camera, .blocks = blocks, .times = {.begin = UtcTime{}}, .max_bytes = 1 << 20};
-    for (const ListedBlock& listed : list_blocks(storage, request).blocks) {
+    for (const ListedBlock& listed : BlockLister(storage.get_store(), request).list_page().blocks) {
       const auto block = storage.get_store().find_first_block(camera, {listed.number, listed.number + 1});
       block_count += block && storage.get_store().read_media(*block) ? 1 : 0;
     }

@@ -24,7 +24,9 @@ void record_estimated_date(const BlockHeader& header, std::vector<FootageSpan>& 
 }  // namespace
 
 ArchiveExport::ArchiveExport(ClientHost& host, const ExportRequest& request)
-    : manifest_{.request = request}, reader_(host, request.camera, request.allows_incomplete) {
+    : manifest_{.request = request},
+      reader_(host, request.camera, request.allows_incomplete),
+      hasher_(host.get_executor()) {
   if (request.time_lapse_spacing) sampler_.emplace(*request.time_lapse_spacing);
   reader_.select_range(request.begin, request.end,
                        sampler_ ? std::optional(sampler_->get_keyframe_spacing()) : std::nullopt);
@@ -47,32 +49,29 @@ Task<bool> ArchiveExport::begin_part() {
   expected_block_ = block_->block.header.id;
   if (sampler_) manifest_.parts.back().spans.clear();
   muxer_ = make_muxer(request.container, {request.camera_name, format_utc(start)});
-  RIDGELINE_CHECK(EVP_DigestInit_ex(digest_.get(), EVP_sha256(), nullptr) == 1);
   co_return true;
 }
 
 Task<ByteView> ArchiveExport::read_bytes() {
-  output_.clear();
   if (!muxer_) co_return ByteView();
-  while (muxer_ && output_.empty()) {
+  Bytes output;
+  output.reserve(2 * last_output_.size());
+  while (muxer_ && output.empty()) {
     if (block_ && !split_cause_) {
-      write_block();
+      write_block(output);
       co_await advance_block();
       split_cause_ = find_split_cause();
     } else {
-      muxer_->finish(output_);
+      muxer_->finish(output);
       muxer_.reset();
     }
   }
+  last_output_ = SharedBytes(std::move(output));
   ExportPart& part = manifest_.parts.back();
-  part.size_bytes += output_.size();
-  EVP_DigestUpdate(digest_.get(), output_.data(), output_.size());
-  if (!muxer_) {
-    std::array<std::uint8_t, 32> hash{};
-    EVP_DigestFinal_ex(digest_.get(), hash.data(), nullptr);
-    part.sha256 = fmt::format("{:02x}", fmt::join(hash, ""));
-  }
-  co_return ByteView(output_);
+  part.size_bytes += last_output_.size();
+  co_await hasher_.add_bytes(last_output_);
+  if (!muxer_) part.sha256 = co_await hasher_.finish_hash();
+  co_return last_output_.view();
 }
 
 Task<std::uint64_t> ArchiveExport::estimate_size() {
@@ -170,14 +169,14 @@ std::optional<SplitCause> ArchiveExport::find_split_cause() const {
   return is_gap_limited && gap > kMaxTransportStreamGap ? std::optional(SplitCause::kLongGap) : std::nullopt;
 }
 
-void ArchiveExport::write_block() {
+void ArchiveExport::write_block(Bytes& output) {
   const auto& [block, intervals, follows_clock_step] = *block_;
   std::vector<FootageSpan>& spans = manifest_.parts.back().spans;
   if (sampler_) {
     spans.push_back({intervals.front().begin, intervals.front().end});
-    return muxer_->write_block(block, output_);
+    return muxer_->write_block(block, output);
   }
-  muxer_->write_block(block, output_, intervals.front().begin - spans.front().begin);
+  muxer_->write_block(block, output, intervals.front().begin - spans.front().begin);
   // An absent block is a gap, however short it was.
   const Duration min_gap = block.header.id == expected_block_ ? kMinHoleDuration : 1us;
   expected_block_ = block.header.id.get_successor();

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <openssl/evp.h>
-
 #include "gateway/http/archive_reader.h"
+#include "gateway/http/background_hasher.h"
 #include "gateway/http/export_manifest.h"
 #include "media/footage_timer.h"
 #include "media/time_lapse.h"
@@ -44,7 +43,7 @@ class ArchiveExport {
   Task<std::optional<TimedBlock>> read_time_lapse_block();
   Task<> advance_block();
   [[nodiscard]] std::optional<SplitCause> find_split_cause() const;
-  void write_block();
+  void write_block(Bytes& output);
 
   ExportManifest manifest_;
   ArchiveReader reader_;
@@ -66,8 +65,9 @@ class ArchiveExport {
   std::optional<SplitCause> split_cause_;
   // Null between parts.
   std::unique_ptr<Muxer> muxer_;
-  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> digest_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
-  Bytes output_;
+  BackgroundHasher hasher_;
+  // What read_bytes() has last returned.
+  SharedBytes last_output_;
 };
 
 }  // namespace ridgeline
