@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <numeric>
 
 #include "archive/benchmarks.h"
 #include "archive/extent_index.h"
@@ -17,8 +18,8 @@ using virtual_footage::kBlocksPerRecord;
 using virtual_footage::kFileUs;
 using virtual_footage::kFramesPerBlock;
 
-// Writes gop.bin with the first GOP of `video_file`, and zeros.bin with zeros of the same sizes. Returns that size.
-std::uint64_t write_gop_files(const std::filesystem::path& directory, const std::string& video_file) {
+// Writes gop.bin with the first GOP of `video_file`, and zeros.bin with zeros of the same sizes. Returns those sizes.
+BlockSizes write_gop_files(const std::filesystem::path& directory, const std::string& video_file) {
   const auto source = open_video_source({.location = video_file});
   BlockSizes sizes{};
   Bytes media;
@@ -41,7 +42,7 @@ std::uint64_t write_gop_files(const std::filesystem::path& directory, const std:
     output.write(reinterpret_cast<const char*>(media.data()), std::ssize(media));
     std::ranges::fill(media, 0);
   }
-  return media.size();
+  return sizes;
 }
 
 }  // namespace
@@ -56,7 +57,8 @@ void generate_virtual_archive(const std::filesystem::path& directory, const std:
   disks.reserve(virtual_footage::kFootageDiskCount);
   for (std::uint32_t disk = 0; disk < (has_disks ? virtual_footage::kFootageDiskCount : 1); ++disk)
     disks.push_back(make_posix_file_system(has_disks ? data_directory / fmt::format("disk-{}", disk) : data_directory));
-  const std::uint64_t record_bytes = virtual_footage::compute_record_bytes(write_gop_files(directory, video_file));
+  const BlockSizes sizes = write_gop_files(directory, video_file);
+  const std::uint64_t record_bytes = virtual_footage::compute_record_bytes(std::reduce(sizes.begin(), sizes.end()));
   const std::int64_t segment_count = day_count * 24h / Duration{kFileUs} + 1;
   ExtentIndex index(data_directory / "index.sqlite", false);
   std::vector<Extent> extents;
@@ -73,6 +75,10 @@ void generate_virtual_archive(const std::filesystem::path& directory, const std:
                          {begin, begin + Duration{kFileUs}},
                          number,
                          record * record_bytes});
+      std::vector<ListedBlock>& keyframes = extents.back().keyframes.emplace();
+      for (std::uint32_t position = 0; position < kBlocksPerRecord; position += virtual_footage::kBlocksPerGop)
+        keyframes.push_back(
+            {first_block + position, begin + position * Duration{virtual_footage::kBlockUs}, sizes[0], true});
     }
     const bool is_batch_end = (file_index + 1) % (kSegmentsPerTransaction * stripe_count) == 0 ||
                               file_index + 1 == segment_count * stripe_count;

@@ -9,84 +9,89 @@ constexpr int kMaxExaminedBlocks = 16384;
 // The directories that are read side by side for a listing that needs one per picture, and for any other.
 constexpr std::size_t kSparsePrefetchCount = 64;
 constexpr std::size_t kDensePrefetchCount = 2;
-constexpr std::size_t kReadAheadPageCount = 2;
-constexpr std::size_t kMaxReadAheadDirectoryCount = 192;
+// One page has too few keyframes to load 36 disks evenly.
+constexpr int kReadAheadPageCount = 2;
+constexpr std::size_t kMaxReadAheadBlockCount = 256;
 
 }  // namespace
 
 BlockLister::BlockLister(BlockStore& store, const ListRequest& request)
     : store_(store),
       request_(request),
-      skipped_(get_skipped_times(request.previous_keyframe_utc, request.keyframe_spacing)) {
+      filter_{.skipped = get_skipped_times(request.previous_keyframe_utc, request.keyframe_spacing),
+              .keyframes_only = request.keyframes_only} {
   BlockRange bounds = store.find_block_bounds(request.camera, request.times);
   if (request.blocks.begin < request.lead_in_end) bounds = compute_hull(bounds, {0, request.lead_in_end});
   blocks_ = {std::max(bounds.begin, request.blocks.begin), std::min(bounds.end, request.blocks.end)};
 }
 
-bool BlockLister::visit_page(const std::function<void(const StoredBlock&)>& visitor) {
+std::optional<BlockLister::Candidate> BlockLister::find_candidate() {
+  filter_.times = get_times(blocks_.begin);
+  const auto make_keyframe_candidate = [&](const ListedBlock& block) {
+    return Candidate{block, block.is_keyframe && get_times(block.number).contains(block.capture_utc)};
+  };
+  if (request_.keyframes_only) {
+    if (const auto indexed = store_.find_indexed_keyframe(request_.camera, blocks_, filter_))
+      return make_keyframe_candidate(*indexed);
+  }
+  const std::optional<StoredBlock> stored = store_.find_first_block(request_.camera, blocks_, filter_);
+  if (!stored) return std::nullopt;
+  const ListedBlock block = stored->entry.describe_block();
+  return request_.keyframes_only ? make_keyframe_candidate(block)
+                                 : Candidate{block, stored->entry.get_times().overlaps(get_times(block.number))};
+}
+
+bool BlockLister::select_page() {
   std::size_t page_bytes = 0;
   int examined_count = 0;
-  while (const auto block = store_.find_first_block(request_.camera, blocks_, get_times(blocks_.begin), skipped_,
-                                                    request_.keyframes_only)) {
-    const RecordEntry& entry = block->entry;
-    const BlockHeader& header = entry.header;
-    const TimeRange times = get_times(entry.get_number());
-    if (entry.get_times().overlaps(times) && !skipped_.contains(header.capture_utc) &&
-        (!request_.keyframes_only || (header.is_keyframe && header.capture_utc >= times.begin))) {
-      visitor(*block);
-      page_bytes += entry.media_size;
-      skipped_ = get_skipped_times(header.capture_utc, request_.keyframe_spacing);
-      if (block_count_++ == 0) first_utc_ = header.capture_utc;
-      last_utc_ = header.capture_utc;
+  while (const std::optional<Candidate> candidate = find_candidate()) {
+    const ListedBlock& block = candidate->block;
+    if (candidate->is_in_range && !filter_.skipped.contains(block.capture_utc)) {
+      selected_.push_back(block);
+      page_bytes += block.media_size;
+      filter_.skipped = get_skipped_times(block.capture_utc, request_.keyframe_spacing);
     }
-    blocks_.begin = entry.get_number() + 1;
+    blocks_.begin = block.number + 1;
     if (page_bytes >= request_.max_bytes || ++examined_count >= kMaxExaminedBlocks) return true;
   }
   blocks_.begin = blocks_.end;
   return false;
 }
 
-void BlockLister::prefetch_directories(std::size_t picture_count, IoClass io_class) {
+void BlockLister::prefetch_directories() {
   if (request_.max_bytes == 1) return;
   // Keyframes are further apart than the spacing, by an amount that shows only once some are listed.
-  const bool is_stride_known = block_count_ > 1 && request_.keyframe_spacing > 0s;
-  const Duration stride =
-      is_stride_known ? (last_utc_ - first_utc_) / static_cast<int>(block_count_ - 1) : request_.keyframe_spacing;
-  const TimeRange skipped = is_stride_known && stride > 0s ? TimeRange{last_utc_, last_utc_ + stride} : skipped_;
-  store_.prefetch_directories(request_.camera, blocks_, get_times(blocks_.begin), skipped, stride,
-                              is_stride_known ? picture_count : kDensePrefetchCount,
-                              is_stride_known ? io_class : IoClass::kRead);
+  const auto gap_count = std::ssize(selected_) - 1;
+  const bool is_stride_known = gap_count > 0 && request_.keyframe_spacing > 0s;
+  const Duration stride = is_stride_known ? (selected_.back().capture_utc - selected_.front().capture_utc) / gap_count
+                                          : request_.keyframe_spacing;
+  BlockFilter filter{get_times(blocks_.begin), filter_.skipped, filter_.keyframes_only};
+  if (is_stride_known && stride > 0s) filter.skipped.end = filter.skipped.begin + stride;
+  store_.prefetch_directories(request_.camera, blocks_, filter, stride,
+                              is_stride_known ? kSparsePrefetchCount : kDensePrefetchCount);
 }
 
 ListReply BlockLister::list_page() try {
-  ListReply reply{.exchange = request_.exchange};
-  const bool is_full = visit_page([&](const StoredBlock& block) {
-    const RecordEntry& entry = block.entry;
-    reply.blocks.push_back({entry.get_number(), entry.header.capture_utc, entry.media_size, entry.header.is_keyframe});
-    page_bytes_ += entry.media_size;
-  });
-  reply.end = is_full ? blocks_.begin : request_.blocks.end;
-  return reply;
+  const bool is_full = select_page();
+  return {.exchange = request_.exchange, .end = is_full ? blocks_.begin : request_.blocks.end, .blocks = selected_};
 } catch (const ReadPending&) {
-  const std::size_t page_block_count = request_.max_bytes * block_count_ / (page_bytes_ + 1) + 1;
-  prefetch_directories(std::min(page_block_count - std::min(page_block_count - 1, block_count_), kSparsePrefetchCount),
-                       IoClass::kRead);
+  prefetch_directories();
   throw;
 }
 
 void BlockLister::read_ahead(const std::function<bool(BlockNumber)>& is_source) {
-  const std::size_t page_block_count = block_count_;
+  const std::size_t begin = selected_.size();
+  // A request for the first block, or a few, is not followed by more.
+  const bool is_time_lapse = request_.keyframe_spacing > 0s && begin > 1 && begin <= kMaxReadAheadBlockCount;
   try {
-    if (request_.keyframe_spacing > 0s) {
-      visit_page([&](const StoredBlock& block) {
-        if (block.is_committed() && is_source(block.entry.get_number())) store_.get_cache().read_block_ahead(block);
-      });
-    }
+    for (int page = 0; is_time_lapse && page < kReadAheadPageCount; ++page) select_page();
   } catch (const ReadPending&) {
-    // The request for that page continues from here.
+    // The index has no keyframes of this footage, and its directories are read first.
   }
-  prefetch_directories(std::min(kReadAheadPageCount * page_block_count + 1, kMaxReadAheadDirectoryCount),
-                       IoClass::kBackground);
+  for (std::size_t index = begin; index < std::min(selected_.size(), begin + kMaxReadAheadBlockCount); ++index) {
+    if (is_source(selected_[index].number)) store_.read_block_ahead({request_.camera, selected_[index].number});
+  }
+  prefetch_directories();
 }
 
 }  // namespace ridgeline::archive

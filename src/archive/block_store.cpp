@@ -14,7 +14,8 @@ constexpr int kReadAheadRecordCount = 4;
 // Starting an index query costs about as much as stepping through this many rows.
 constexpr int kLookupCostRows = 8;
 
-bool is_selected(const Extent& extent, TimeRange times, TimeRange skipped) {
+bool is_selected(const Extent& extent, const BlockFilter& filter) {
+  const auto& [times, skipped, keyframes_only] = filter;
   const bool is_skipped = skipped.begin <= extent.times.begin && extent.times.end <= skipped.end;
   return !is_skipped && (times == TimeRange{} || extent.times.overlaps(times));
 }
@@ -32,45 +33,56 @@ std::vector<Extent> split_extent(const Extent& extent, const Record& record, Blo
 
 }  // namespace
 
-std::optional<StoredBlock> BlockStore::find_first_block(CameraId camera, BlockRange blocks, TimeRange times,
-                                                        TimeRange skipped, bool keyframes_only) {
-  std::optional<StoredBlock> logged;
-  const auto candidate = log_.get_blocks().lower_bound({camera, blocks.begin});
-  if (candidate != log_.get_blocks().end() && candidate->first < BlockKey{camera, blocks.end}) {
-    logged = candidate->second;
-    blocks.end = candidate->first.number;
-  }
-  const auto is_candidate = [&](const BlockHeader& header) {
-    return !keyframes_only || (header.is_keyframe && !skipped.contains(header.capture_utc));
-  };
-  while (const std::optional<Extent> extent = find_first_extent(camera, blocks, times, skipped)) {
-    if (auto block =
-            find_block_in_extent(*extent, {std::max(blocks.begin, extent->blocks.begin), blocks.end}, is_candidate))
+const StoredBlock* BlockStore::find_logged_block(CameraId camera, BlockRange blocks) const {
+  const auto first = log_.get_blocks().lower_bound({camera, blocks.begin});
+  return first != log_.get_blocks().end() && first->first < BlockKey{camera, blocks.end} ? &first->second : nullptr;
+}
+
+std::optional<StoredBlock> BlockStore::find_first_block(CameraId camera, BlockRange blocks, const BlockFilter& filter) {
+  const StoredBlock* logged = find_logged_block(camera, blocks);
+  if (logged != nullptr) blocks.end = logged->entry.get_number();
+  while (const std::optional<Extent> extent = find_first_extent(camera, blocks, filter)) {
+    if (auto block = find_block_in_extent(*extent, {std::max(blocks.begin, extent->blocks.begin), blocks.end}, filter))
       return block;
     blocks.begin = extent->blocks.end;
   }
-  return logged;
+  return logged != nullptr ? std::optional(*logged) : std::nullopt;
 }
 
-std::optional<Extent> BlockStore::find_first_extent(CameraId camera, BlockRange blocks, TimeRange times,
-                                                    TimeRange skipped) {
+std::optional<ListedBlock> BlockStore::find_indexed_keyframe(CameraId camera, BlockRange blocks,
+                                                             const BlockFilter& filter) {
+  if (const StoredBlock* logged = find_logged_block(camera, blocks)) blocks.end = logged->entry.get_number();
+  const std::optional<Extent> extent = find_first_extent(camera, blocks, filter);
+  // A listing must not offer what a fetch is known to lack.
+  if (!extent || !files_.has_file(extent->file) || read_errors_.contains({extent->file, extent->record_offset}))
+    return std::nullopt;
+  const std::optional<std::vector<ListedBlock>> keyframes = index_->find_keyframes(*extent);
+  if (!keyframes) return std::nullopt;
+  for (const ListedBlock& keyframe : *keyframes) {
+    if (blocks.overlaps({keyframe.number, keyframe.number + 1}) && !filter.skipped.contains(keyframe.capture_utc))
+      return keyframe;
+  }
+  return ListedBlock{std::min(blocks.end, extent->blocks.end) - 1};
+}
+
+std::optional<Extent> BlockStore::find_first_extent(CameraId camera, BlockRange blocks, const BlockFilter& filter) {
   if (!index_.may_contain({camera, blocks.begin})) return std::nullopt;
   if (last_extent_change_count_ == index_->get_change_count() && last_extent_.camera == camera &&
       last_extent_.blocks.begin <= blocks.begin && last_extent_.blocks.overlaps(blocks) &&
-      is_selected(last_extent_, times, skipped)) {
+      is_selected(last_extent_, filter)) {
     return last_extent_;
   }
   std::optional<Extent> first;
   index_->visit_extents(camera, blocks, [&](const Extent& extent) {
-    if (is_selected(extent, times, skipped)) first = last_extent_ = extent;
+    if (is_selected(extent, filter)) first = last_extent_ = extent;
     return !first;
   });
   if (first) last_extent_change_count_ = index_->get_change_count();
   return first;
 }
 
-std::optional<StoredBlock> BlockStore::find_block_in_extent(
-    const Extent& extent, BlockRange blocks, const std::function<bool(const BlockHeader&)>& is_candidate) {
+std::optional<StoredBlock> BlockStore::find_block_in_extent(const Extent& extent, BlockRange blocks,
+                                                            const BlockFilter& filter) {
   const BlockNumber number = blocks.begin;
   const auto directory = load_directory(extent);
   if (!directory) return std::nullopt;
@@ -78,9 +90,10 @@ std::optional<StoredBlock> BlockStore::find_block_in_extent(
     auto entry = std::ranges::lower_bound(record->entries, number, {}, &RecordEntry::get_number);
     if (entry != record->entries.end() && get_key(entry->header) == BlockKey{extent.camera, number}) {
       const BlockNumber end = std::min(blocks.end, extent.blocks.end);
-      while (is_candidate && !is_candidate(entry->header) && entry + 1 != record->entries.end() &&
-             entry[1].get_number() < end)
-        ++entry;
+      const auto is_rejected = [&](const BlockHeader& header) {
+        return (filter.keyframes_only && !header.is_keyframe) || filter.skipped.contains(header.capture_utc);
+      };
+      while (is_rejected(entry->header) && entry + 1 != record->entries.end() && entry[1].get_number() < end) ++entry;
       return StoredBlock{*entry, extent.file};
     }
   }
@@ -131,11 +144,13 @@ std::size_t BlockStore::prefetch_media(CameraId camera, std::vector<BlockRange>&
   return total_bytes;
 }
 
-void BlockStore::prefetch_directories(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped,
-                                      Duration stride, std::size_t max_count, IoClass io_class) {
+void BlockStore::prefetch_directories(CameraId camera, BlockRange blocks, BlockFilter filter, Duration stride,
+                                      std::size_t max_count) {
+  TimeRange& skipped = filter.skipped;
   index_->visit_extents(camera, blocks, [&](const Extent& extent) {
-    if (!is_selected(extent, times, skipped) || !files_.has_file(extent.file)) return true;
-    cache_.prefetch_directory(extent.file, extent.record_offset, io_class);
+    if (!is_selected(extent, filter) || !files_.has_file(extent.file)) return true;
+    if (filter.keyframes_only && extent.has_indexed_keyframes) return false;
+    cache_.prefetch_directory(extent.file, extent.record_offset);
     if (stride > 0s) {
       const UtcTime first = skipped.contains(extent.times.begin) ? skipped.end : extent.times.begin;
       const UtcTime last = first + std::max<Duration>(extent.times.end - 1us - first, 0us) / stride * stride;
@@ -143,6 +158,11 @@ void BlockStore::prefetch_directories(CameraId camera, BlockRange blocks, TimeRa
     }
     return --max_count > 0;
   });
+}
+
+void BlockStore::read_block_ahead(BlockKey key) {
+  const std::optional<Extent> extent = find_first_extent(key.camera, {key.number, key.number + 1});
+  if (extent && files_.has_file(extent->file)) cache_.read_block_ahead(extent->file, extent->record_offset, key.number);
 }
 
 void BlockStore::read_ahead(BlockKey key) {
@@ -159,7 +179,7 @@ std::optional<SharedBytes> BlockStore::read_media(const StoredBlock& block) {
   if (!media) {
     const BlockKey key = get_key(block.entry.header);
     const BlockRange blocks{key.number, key.number + 1};
-    const std::optional<Extent> extent = find_first_extent(key.camera, blocks, {}, kNoTimes);
+    const std::optional<Extent> extent = find_first_extent(key.camera, blocks);
     if (extent && extent->file == block.file) {
       report_read_error(block.file, extent->record_offset, {key.camera, extent->blocks});
     } else {
@@ -183,7 +203,7 @@ void BlockStore::report_read_error(FileNumber file, std::uint64_t offset, Camera
 void BlockStore::remove_damaged_block(const StoredBlock& block) {
   const BlockKey key = get_key(block.entry.header);
   const BlockRange damaged{key.number, key.number + 1};
-  const std::optional<Extent> extent = find_first_extent(key.camera, damaged, {}, kNoTimes);
+  const std::optional<Extent> extent = find_first_extent(key.camera, damaged);
   const auto record = extent && extent->file == block.file ? load_directory(*extent).value_or(nullptr) : nullptr;
   log_.remove_block(block);
   if (record != nullptr) index_->replace_extent(*extent, split_extent(*extent, *record, key.number));

@@ -7,6 +7,13 @@
 
 namespace ridgeline::archive {
 
+struct BlockFilter {
+  // Blocks must overlap the first, and must not start in the second.
+  TimeRange times;
+  TimeRange skipped = kNoTimes;
+  bool keyframes_only = false;
+};
+
 // One node's blocks, whether in the segment log or in chunk files. A block that fails verification is forgotten and
 // reported by take_lost_ranges(). One that cannot be read is reported too, but stays, since the error may pass. Methods
 // throw like SqliteDatabase's, and those that need a data file also throw ReadPending.
@@ -14,23 +21,25 @@ class BlockStore {
  public:
   BlockStore(DataFiles& files, SegmentLog& log, IndexQueue& index) : files_(files), log_(log), index_(index) {}
 
-  // The first block in `blocks`. May skip blocks that do not overlap `times`, that start in `skipped`, or with
-  // `keyframes_only` that are no keyframes.
-  std::optional<StoredBlock> find_first_block(CameraId camera, BlockRange blocks, TimeRange times = {},
-                                              TimeRange skipped = kNoTimes, bool keyframes_only = false);
-  // The first candidate among `blocks` in `extent`, or else the last block. Requires that `extent` has `blocks.begin`.
+  // The first block in `blocks`. May skip those that `filter` rejects.
+  std::optional<StoredBlock> find_first_block(CameraId camera, BlockRange blocks, const BlockFilter& filter = {});
+  // The same for `filter.keyframes_only`, without reading a data file. Empty if the index cannot tell.
+  std::optional<ListedBlock> find_indexed_keyframe(CameraId camera, BlockRange blocks, const BlockFilter& filter);
+  // The first of `blocks` in `extent` that `filter` accepts, or else the last. Requires that it has `blocks.begin`.
   std::optional<StoredBlock> find_block_in_extent(const Extent& extent, BlockRange blocks,
-                                                  const std::function<bool(const BlockHeader&)>& is_candidate = {});
+                                                  const BlockFilter& filter = {});
   // Empty if the media is damaged or unreadable.
   std::optional<SharedBytes> read_media(const StoredBlock& block);
   // Starts to read the media of the first blocks in `ranges`, which are in descending order, and removes those from
   // them. Returns the bytes, and adds the reads to `tasks`. Stops at `max_bytes`, or where a directory is not yet read.
   std::size_t prefetch_media(CameraId camera, std::vector<BlockRange>& ranges, std::size_t max_bytes, IoClass io_class,
                              DiskTasks& tasks);
-  // Starts to read the directories of the first `max_count` extents that find_first_block() would need for one block
-  // every `stride` after `skipped`, or for all.
-  void prefetch_directories(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped, Duration stride,
-                            std::size_t max_count, IoClass io_class);
+  // Starts to read the directories, of the first `max_count` extents, that a listing would need for one block every
+  // `stride` after `filter.skipped`, or for all.
+  void prefetch_directories(CameraId camera, BlockRange blocks, BlockFilter filter, Duration stride,
+                            std::size_t max_count);
+  // Loads a block of a chunk file into the page cache, in the background.
+  void read_block_ahead(BlockKey key);
   // Prepares for sequential reads from block `key` on.
   void read_ahead(BlockKey key);
   ReadCache& get_cache() { return cache_; }
@@ -64,7 +73,9 @@ class BlockStore {
  private:
   // Null if the directory is damaged, and empty if it is unreadable.
   std::optional<std::shared_ptr<const Record>> load_directory(const Extent& extent);
-  std::optional<Extent> find_first_extent(CameraId camera, BlockRange blocks, TimeRange times, TimeRange skipped);
+  std::optional<Extent> find_first_extent(CameraId camera, BlockRange blocks, const BlockFilter& filter = {});
+  // Null unless the log has one of `blocks`.
+  [[nodiscard]] const StoredBlock* find_logged_block(CameraId camera, BlockRange blocks) const;
   void remove_damaged_block(const StoredBlock& block);
   void report_loss(CameraId camera, BlockRange blocks);
 

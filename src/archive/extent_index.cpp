@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/keyframe_list.h"
 #include "wire/block_header.h"
 
 namespace ridgeline::archive {
@@ -9,7 +10,7 @@ namespace {
 
 using Row = SqliteDatabase::Row;
 
-constexpr std::int64_t kSchemaVersion = 5;
+constexpr std::int64_t kSchemaVersion = 6;
 // Exceeds the longest block. It bounds how far past its end a time query has to scan.
 constexpr Duration kMaxExtentDuration = 2h;
 
@@ -30,6 +31,7 @@ Extent parse_extent(Row row) {
   extent.file = row[5];
   extent.record_offset = static_cast<std::uint64_t>(row[6]);
   extent.has_estimated_dates = row[7] != 0;
+  extent.has_indexed_keyframes = !row.get_blob(8).empty();
   if (extent.blocks.is_empty()) throw CorruptIndexError("the index has an extent without blocks");
   return extent;
 }
@@ -65,10 +67,17 @@ void add_to_extents(std::vector<Extent>& extents, const RecordEntry& entry, File
         merged.end - merged.begin <= kMaxExtentDuration && last.has_estimated_dates == is_estimated) {
       ++last.blocks.end;
       last.times = merged;
+      if (entry.header.is_keyframe && last.keyframes) last.keyframes->push_back(entry.describe_block());
       return;
     }
   }
-  extents.push_back({entry.header.camera, {number, number + 1}, times, file, record_offset, is_estimated});
+  extents.push_back({entry.header.camera,
+                     {number, number + 1},
+                     times,
+                     file,
+                     record_offset,
+                     is_estimated,
+                     std::vector(entry.header.is_keyframe ? 1 : 0, entry.describe_block())});
 }
 
 ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_(path, is_discarded) {
@@ -78,6 +87,9 @@ ExtentIndex::ExtentIndex(const std::string& path, bool is_discarded) : database_
     database_.run_transaction([&] {
       database_.execute_script("DROP TABLE IF EXISTS runs");
       database_.execute_script(RunTable::kSchema);
+      if (!find_row(database_, "SELECT 1 FROM pragma_table_info('extents') WHERE name = 'keyframes'", {},
+                    parse_integer))
+        database_.execute_script("ALTER TABLE extents ADD COLUMN keyframes BLOB");
     });
     next_unlisted_camera_ = 0;
   } else if (version != kSchemaVersion) {
@@ -105,7 +117,8 @@ void ExtentIndex::create_schema() {
       CREATE INDEX unchecked_files ON files (number) WHERE has_unchecked_dates;
       CREATE TABLE extents (
           camera INTEGER, begin_block INTEGER, end_block INTEGER, begin_utc INTEGER, end_utc INTEGER, file INTEGER,
-          record_offset INTEGER, has_estimated_dates INTEGER, PRIMARY KEY (camera, end_block)) WITHOUT ROWID;
+          record_offset INTEGER, has_estimated_dates INTEGER, keyframes BLOB,
+          PRIMARY KEY (camera, end_block)) WITHOUT ROWID;
       CREATE INDEX extents_by_time ON extents (camera, end_utc, begin_utc, begin_block);
       CREATE INDEX extents_by_file ON extents (file);
       CREATE INDEX estimated_extents ON extents (camera, end_utc, begin_utc) WHERE has_estimated_dates;
@@ -312,6 +325,14 @@ void ExtentIndex::visit_extents(CameraId camera, TimeRange times, const ExtentVi
       [&](Row row) { return visitor(parse_ranges(row)); });
 }
 
+std::optional<std::vector<ListedBlock>> ExtentIndex::find_keyframes(const Extent& extent) {
+  if (!extent.has_indexed_keyframes) return std::nullopt;
+  return find_row(database_, "SELECT keyframes FROM extents WHERE camera = ? AND end_block = ?",
+                  {extent.camera, to_column(extent.blocks.end)},
+                  [&](Row row) { return parse_keyframes(row.get_blob(0), extent.blocks.begin, extent.times.begin); })
+      .value_or(std::nullopt);
+}
+
 std::vector<TimeRange> ExtentIndex::list_estimated_times(CameraId camera, TimeRange times) {
   std::vector<TimeRange> ranges;
   database_.execute(
@@ -382,10 +403,13 @@ std::vector<CameraEpoch> ExtentIndex::list_expired_epochs() {
 }
 
 void ExtentIndex::insert_extent(const Extent& extent) {
-  database_.execute("INSERT INTO extents VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+  const std::optional<Bytes> keyframes =
+      extent.keyframes ? encode_keyframes(*extent.keyframes, extent.blocks.begin, extent.times.begin) : std::nullopt;
+  database_.execute("INSERT INTO extents VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
                     {extent.camera, to_column(extent.blocks.begin), to_column(extent.blocks.end),
                      to_column(extent.times.begin), to_column(extent.times.end), extent.file,
-                     static_cast<std::int64_t>(extent.record_offset), extent.has_estimated_dates ? 1 : 0});
+                     static_cast<std::int64_t>(extent.record_offset), extent.has_estimated_dates ? 1 : 0},
+                    {}, keyframes ? ByteView(*keyframes) : ByteView());
   record_reversals(extent);
   runs_.add_blocks(extent.camera, extent.blocks);
 }

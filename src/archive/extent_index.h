@@ -14,6 +14,10 @@ struct Extent {
   std::uint64_t record_offset = 0;
   // Holds for all of the blocks or for none.
   bool has_estimated_dates = false;
+  // Only for adding the extent, and empty if they are unknown. See ExtentIndex::find_keyframes().
+  std::optional<std::vector<ListedBlock>> keyframes;
+  // Only for an extent that the index has returned.
+  bool has_indexed_keyframes = false;
 };
 
 constexpr BlockRange compute_hull(BlockRange first, BlockRange second) {
@@ -94,6 +98,8 @@ class ExtentIndex {
   void visit_extents(CameraId camera, BlockRange blocks, const ExtentVisitor& visitor);
   // Visits the extents that overlap `times`, in order of their end times. Omits the fields after `times`.
   void visit_extents(CameraId camera, TimeRange times, const ExtentVisitor& visitor);
+  // With their mean media size. Empty for footage that 0.8.0 has indexed, and for what remains of a replaced extent.
+  std::optional<std::vector<ListedBlock>> find_keyframes(const Extent& extent);
   // The times of the extents that overlap `times` and have estimated dates.
   std::vector<TimeRange> list_estimated_times(CameraId camera, TimeRange times);
   // The least range that contains the extents that overlap `times`; {kEndBlockNumber, 0} if there are none.

@@ -11,6 +11,7 @@ constexpr std::size_t kMaxRequestRanges = 8192;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{4} << 20;
 constexpr std::size_t kMinBlockCostBytes = 4096;
 constexpr std::size_t kMaxActiveRequests = 64;
+constexpr std::size_t kMaxPrefetchedDirectories = 128;
 // Of one request: what is read before it is sent, and the unit in which that is renewed.
 constexpr std::size_t kMaxPrefetchedBytes = std::size_t{16} << 20;
 constexpr std::size_t kPrefetchStepBytes = std::size_t{2} << 20;
@@ -73,6 +74,11 @@ void FetchServer::prefetch_blocks(NodeId peer, Fetch& fetch) {
   std::size_t prefetched_bytes = 0;
   for (const Prefetch& prefetch : fetch.prefetches) prefetched_bytes += prefetch.size_bytes;
   const IoClass io_class = peer.role == Role::kGateway ? IoClass::kRead : IoClass::kBackground;
+  // A time-lapse has each block in another record.
+  if (io_class == IoClass::kRead && std::exchange(fetch.is_new, false)) {
+    for (std::size_t index = 0; index < std::min(fetch.unread_ranges.size(), kMaxPrefetchedDirectories); ++index)
+      store.prefetch_directories(camera, fetch.unread_ranges.rbegin()[static_cast<std::ptrdiff_t>(index)], {}, {}, 1);
+  }
   while (!fetch.unread_ranges.empty() && prefetched_bytes < kMaxPrefetchedBytes) {
     const BlockRange last = fetch.unread_ranges.front();
     Prefetch prefetch;

@@ -35,6 +35,7 @@ class FetchServer {
     bool is_sequential = false;
     std::deque<Prefetch> prefetches;
     ReadWaiter waiter;
+    bool is_new = true;
   };
 
   void prefetch_blocks(NodeId peer, Fetch& fetch);

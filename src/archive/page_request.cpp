@@ -20,7 +20,7 @@ constexpr std::uint32_t kMaxKeyframeDistance = 1024;
 constexpr Duration kRoundTripResolution = 5ms;
 // More than a seek needs.
 constexpr std::size_t kMinLongReadBlockCount = 16;
-constexpr Duration kMaxHealthyQueueDelay = 50ms;
+constexpr Duration kMaxPreferredWait = 20ms;
 
 // Indexed like the camera's holders.
 using ReplicaSet = std::bitset<kMaxHolderCount>;
@@ -90,7 +90,7 @@ class PageRequest final : public ClientRequest {
 
   bool advance(MonotonicTime now) override {
     while (phase_ != Phase::kFetching) {
-      if (!list_query_->advance(now)) return false;
+      if (!list_query_->advance(now) || is_awaiting_preferred_replica(now)) return false;
       is_complete_ = is_complete_ && list_query_->is_complete();
       is_answered_ = is_answered_ && std::ranges::any_of(list_query_->get_members(),
                                                          [](const auto& member) { return member.reply.has_value(); });
@@ -208,22 +208,28 @@ class PageRequest final : public ClientRequest {
     }
   }
 
-  // The healthy replicas whose lists the quorum has not waited for. In a long read, passing over the one that was
-  // merely last would waste what it has read ahead.
-  [[nodiscard]] ReplicaSet find_presumed_holders(MonotonicTime now) const {
-    ReplicaSet holders;
-    if (page_.slots.size() < kMinLongReadBlockCount) return holders;
-    for (std::size_t replica = 0; replica < replicas_.size(); ++replica) {
-      const ArchiveLinks::Link& link = links_.get_link(replicas_[replica]);
-      holders[replica] = !list_query_->get_members()[replica].reply && link.is_responsive() &&
-                         link.pong->is_reconciled && link.round_trip.get_queue_delay(now) < kMaxHealthyQueueDelay;
+  // In a long read, passing over a replica whose list is merely the last would waste what it has read ahead.
+  bool is_awaiting_preferred_replica(MonotonicTime now) {
+    const auto& members = list_query_->get_members();
+    const auto has_long_list = [](const auto& member) {
+      return member.reply && member.reply->blocks.size() >= kMinLongReadBlockCount;
+    };
+    if (phase_ != Phase::kListing || std::ranges::none_of(members, has_long_list)) return false;
+    if (!quorum_time_) quorum_time_ = now;
+    for (std::size_t replica = 0; replica < members.size() && now < *quorum_time_ + kMaxPreferredWait; ++replica) {
+      const ArchiveLinks::Link& link = links_.get_link(members[replica].node);
+      const bool is_preferred =
+          query_.keyframes_only || replica == select_preferred_holder({query_.camera, 0}, members.size());
+      if (is_preferred && !members[replica].reply && link.is_responsive() &&
+          link.round_trip.get_base_delay() + link.round_trip.get_queue_delay(now) < kMaxPreferredWait)
+        return true;
     }
-    return holders;
+    return false;
   }
 
-  // Prefers `holders`, and then near replicas. One whose list was not awaited may have the block too. Among equals, a
-  // camera keeps its replica, which reads ahead, and keyframes are spread over the disks of all.
-  [[nodiscard]] std::optional<std::size_t> select_source(const PageSlot& slot, ReplicaSet holders) const {
+  // Prefers replicas that listed the block, and then near ones. One whose list was not awaited may have it too. Among
+  // equals, a camera keeps its replica, which reads ahead, and keyframes are spread over the disks of all.
+  [[nodiscard]] std::optional<std::size_t> select_source(const PageSlot& slot) const {
     const std::uint64_t rotation =
         select_preferred_holder({query_.camera, query_.keyframes_only ? slot.listed.number : 0}, replicas_.size());
     std::optional<std::size_t> best;
@@ -231,8 +237,8 @@ class PageRequest final : public ClientRequest {
       const std::size_t replica = (rotation + step) % replicas_.size();
       const ArchiveLinks::Link& link = links_.get_link(replicas_[replica]);
       if (slot.tried[replica] || !link.is_established()) continue;
-      const bool is_better = !best || (holders[replica] != holders[*best]
-                                           ? holders[replica]
+      const bool is_better = !best || (slot.holders[replica] != slot.holders[*best]
+                                           ? slot.holders[replica]
                                            : link.round_trip.get_base_delay() + kRoundTripResolution <
                                                  links_.get_link(replicas_[*best]).round_trip.get_base_delay());
       if (is_better) best = replica;
@@ -248,10 +254,8 @@ class PageRequest final : public ClientRequest {
     };
     std::map<ArchiveId, Fetch> fetches;
     bool has_remaining_blocks = false;
-    const ReplicaSet presumed_holders = find_presumed_holders(now);
     for (auto& [number, slot] : page_.slots) {
-      const std::optional<std::size_t> source =
-          slot.block ? std::nullopt : select_source(slot, slot.holders | presumed_holders);
+      const std::optional<std::size_t> source = slot.block ? std::nullopt : select_source(slot);
       if (!slot.block && !source && (slot.holders & ~slot.tried).any()) has_lost_source_ = true;
       if (!source) continue;
       has_remaining_blocks = true;
@@ -279,6 +283,8 @@ class PageRequest final : public ClientRequest {
   std::uint64_t exchange_;
   Phase phase_ = Phase::kListing;
   std::optional<ListQuery> list_query_;
+  // When enough replicas had listed the page.
+  std::optional<MonotonicTime> quorum_time_;
   Listing page_;
   // The link generation of each unfinished fetch.
   std::map<ArchiveId, std::uint64_t> fetch_generations_;

@@ -5,7 +5,7 @@ namespace {
 
 // 10 MB for the valley's records.
 constexpr std::size_t kMaxRecentDirectories = 1024;
-constexpr std::size_t kMaxRecentReadAheads = 256;
+constexpr std::size_t kMaxRecentReadAheads = 512;
 // The directory of a record of 124 blocks.
 constexpr std::uint64_t kTypicalDirectoryBytes = 8192;
 
@@ -18,14 +18,8 @@ auto find_task(const Map& tasks, const typename Map::key_type& location) {
 }  // namespace
 
 DiskTaskPointer<ReadCache::Directory> ReadCache::start_directory_read(Location location, IoClass io_class) {
-  const bool is_background = io_class == IoClass::kBackground;
-  // A client does not wait behind compaction and repair.
-  if (DiskTaskPointer<Directory> task = find_task(directories_, location);
-      task && (task->is_done || is_background || !background_directories_.contains(location)))
-    return task;
+  if (DiskTaskPointer<Directory> task = find_task(directories_, location)) return task;
   remove_expired_entries();
-  background_directories_.erase(location);
-  if (is_background) background_directories_.insert(location);
   auto task = files_.start_read(location.first, io_class, [offset = location.second](FileReader& reader) {
     reader.prefetch_range(offset, kTypicalDirectoryBytes);
     std::optional<Record> record = read_directory(reader.make_read_function(), offset);
@@ -54,31 +48,30 @@ std::optional<std::shared_ptr<const Record>> ReadCache::get_directory(FileNumber
   return std::shared_ptr<const Record>(task, &*directory.record);
 }
 
-void ReadCache::start_read_ahead(Location location, IoClass io_class, std::function<std::monostate(FileReader&)> read) {
-  if (std::ranges::any_of(recent_read_aheads_, [&](const auto& entry) { return entry.first == location; })) return;
-  recent_read_aheads_.emplace_back(location, files_.start_read(location.first, io_class, std::move(read)));
+void ReadCache::start_read_ahead(ReadAheadKey key, IoClass io_class,
+                                 std::function<void(FileReader&, const Record&)> read) {
+  if (std::ranges::any_of(recent_read_aheads_, [&](const auto& entry) { return entry.first == key; })) return;
+  const auto read_record = [offset = key.first.second, read = std::move(read)](FileReader& reader) {
+    reader.prefetch_range(offset, kTypicalDirectoryBytes);
+    if (const std::optional<Record> record = read_directory(reader.make_read_function(), offset)) read(reader, *record);
+    return std::monostate();
+  };
+  recent_read_aheads_.emplace_back(key, files_.start_read(key.first.first, io_class, read_record));
   if (recent_read_aheads_.size() > kMaxRecentReadAheads) recent_read_aheads_.pop_front();
 }
 
 void ReadCache::read_record_ahead(FileNumber file, std::uint64_t offset) {
   prefetch_directory(file, offset);
-  start_read_ahead({file, offset}, IoClass::kRead, [offset](FileReader& reader) {
-    reader.prefetch_range(offset, kTypicalDirectoryBytes);
-    if (const std::optional<Record> record = read_directory(reader.make_read_function(), offset))
-      reader.prefetch_range(offset, record->entries.back().get_media_end() - offset);
-    return std::monostate();
+  start_read_ahead({{file, offset}, kEndBlockNumber}, IoClass::kRead, [](FileReader& reader, const Record& record) {
+    reader.prefetch_range(record.offset, record.entries.back().get_media_end() - record.offset);
   });
 }
 
-void ReadCache::read_block_ahead(const StoredBlock& block) {
-  if (block.entry.media_size == 0) return;
-  start_read_ahead({block.file, block.entry.media_offset}, IoClass::kBackground,
-                   [entry = block.entry](FileReader& reader) {
-                     reader.prefetch_range(entry.media_offset, entry.media_size);
-                     // Waits, so that the device's queue stays short.
-                     reader.read_bytes(entry.get_media_end() - 1, 1);
-                     return std::monostate();
-                   });
+void ReadCache::read_block_ahead(FileNumber file, std::uint64_t offset, BlockNumber number) {
+  start_read_ahead({{file, offset}, number}, IoClass::kBackground, [number](FileReader& reader, const Record& record) {
+    const auto entry = std::ranges::find(record.entries, number, &RecordEntry::get_number);
+    if (entry != record.entries.end()) reader.prefetch_range(entry->media_offset, entry->media_size);
+  });
 }
 
 DiskTaskPointer<ReadCache::MediaRun> ReadCache::start_media_read(std::span<const StoredBlock> blocks,
@@ -128,7 +121,6 @@ void ReadCache::remove_expired_entries() {
   const auto is_expired = [](const auto& entry) { return entry.second.expired(); };
   std::erase_if(directories_, is_expired);
   std::erase_if(media_, is_expired);
-  std::erase_if(background_directories_, [&](Location location) { return !directories_.contains(location); });
   max_entry_count_ = 2 * (directories_.size() + media_.size()) + kMaxRecentDirectories;
 }
 

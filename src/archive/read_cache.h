@@ -20,9 +20,9 @@ class ReadCache {
   void prefetch_directory(FileNumber file, std::uint64_t offset, IoClass io_class = IoClass::kRead);
   // Makes the next access read the disk.
   void evict_directory(FileNumber file, std::uint64_t offset) { directories_.erase({file, offset}); }
-  // These two only load the page cache. The second yields to clients' reads, and requires a committed block.
+  // These two load a record, or its directory and one block, into the page cache. The second yields to clients' reads.
   void read_record_ahead(FileNumber file, std::uint64_t offset);
-  void read_block_ahead(const StoredBlock& block);
+  void read_block_ahead(FileNumber file, std::uint64_t offset, BlockNumber number);
 
   // Not verified. Empty if it is unreadable.
   std::optional<SharedBytes> get_media(const StoredBlock& block);
@@ -31,6 +31,8 @@ class ReadCache {
 
  private:
   using Location = std::pair<FileNumber, std::uint64_t>;
+  // A record, and its block or kEndBlockNumber.
+  using ReadAheadKey = std::pair<Location, BlockNumber>;
   struct Directory {
     std::optional<Record> record;
     bool has_error = false;
@@ -41,16 +43,14 @@ class ReadCache {
 
   DiskTaskPointer<Directory> start_directory_read(Location location, IoClass io_class);
   DiskTaskPointer<MediaRun> start_media_read(std::span<const StoredBlock> blocks, IoClass io_class);
-  // Does nothing if it has lately been called for `location`.
-  void start_read_ahead(Location location, IoClass io_class, std::function<std::monostate(FileReader&)> read);
+  // Calls `read` with the record, if it is intact. Does nothing if it has lately been called with `key`.
+  void start_read_ahead(ReadAheadKey key, IoClass io_class, std::function<void(FileReader&, const Record&)> read);
   void remove_expired_entries();
 
   DataFiles& files_;
   std::map<Location, std::weak_ptr<DiskTask<Directory>>> directories_;
-  // Those of them that were started in the background.
-  std::set<Location> background_directories_;
   std::deque<DiskTaskPointer<Directory>> recent_directories_;
-  std::deque<std::pair<Location, DiskTaskPointer<>>> recent_read_aheads_;
+  std::deque<std::pair<ReadAheadKey, DiskTaskPointer<>>> recent_read_aheads_;
   std::map<Location, std::weak_ptr<DiskTask<MediaRun>>> media_;
   std::size_t max_entry_count_ = 0;
 };

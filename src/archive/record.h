@@ -27,6 +27,9 @@ struct RecordEntry {
 
   [[nodiscard]] BlockNumber get_number() const { return header.id.to_number(); }
   [[nodiscard]] std::uint64_t get_media_end() const { return media_offset + media_size; }
+  [[nodiscard]] ListedBlock describe_block() const {
+    return {get_number(), header.capture_utc, media_size, header.is_keyframe};
+  }
   // Never empty.
   [[nodiscard]] TimeRange get_times() const {
     return {header.capture_utc, header.capture_utc + std::max(header.duration, Duration{1})};

@@ -19,6 +19,11 @@ constexpr int kMaxLogPageCount = 100;
 
 std::int64_t SqliteDatabase::Row::operator[](int column) const { return sqlite3_column_int64(statement_, column); }
 
+ByteView SqliteDatabase::Row::get_blob(int column) const {
+  const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_, column));
+  return {data, static_cast<std::size_t>(sqlite3_column_bytes(statement_, column))};
+}
+
 SqliteDatabase::SqliteDatabase(std::string path, bool is_discarded)
     : path_(std::move(path)), connection_(nullptr, sqlite3_close) {
   if (is_discarded || !std::filesystem::exists(path_) || std::filesystem::is_empty(path_)) {
@@ -79,8 +84,8 @@ void SqliteDatabase::execute_script(const char* sql) {
   check_result(sqlite3_exec(connection_.get(), sql, nullptr, nullptr, nullptr));
 }
 
-void SqliteDatabase::execute(const char* sql, std::initializer_list<std::int64_t> parameters,
-                             const RowVisitor& visitor) {
+void SqliteDatabase::execute(const char* sql, std::initializer_list<std::int64_t> parameters, const RowVisitor& visitor,
+                             ByteView blob) {
   auto cached = statements_.find(sql);
   if (cached == statements_.end()) {
     sqlite3_stmt* prepared = nullptr;
@@ -91,6 +96,10 @@ void SqliteDatabase::execute(const char* sql, std::initializer_list<std::int64_t
   int parameter_index = 0;
   for (const std::int64_t value : parameters)
     check_result(sqlite3_bind_int64(statement.get(), ++parameter_index, value));
+  if (parameter_index < sqlite3_bind_parameter_count(statement.get())) {
+    check_result(sqlite3_bind_blob64(statement.get(), parameter_index + 1, blob.empty() ? nullptr : blob.data(),
+                                     blob.size(), SQLITE_STATIC));
+  }
   int result = SQLITE_OK;
   do {
     result = sqlite3_step(statement.get());

@@ -8,6 +8,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "core/bytes.h"
+
 struct sqlite3;
 struct sqlite3_stmt;
 
@@ -25,7 +27,7 @@ class CorruptIndexError : public StaleIndexError {
   using StaleIndexError::StaleIndexError;
 };
 
-// A SQLite connection for tables of integers, with page checksums. It works on a full disk, because retention needs it
+// A SQLite connection with page checksums. It works on a full disk, because retention needs it
 // to free space: transactions that cannot be written stay in memory until flush_deferred_writes().
 class SqliteDatabase {
  public:
@@ -33,6 +35,8 @@ class SqliteDatabase {
    public:
     explicit Row(sqlite3_stmt* statement) : statement_(statement) {}
     std::int64_t operator[](int column) const;
+    // Empty for NULL. Valid while the row is.
+    [[nodiscard]] ByteView get_blob(int column) const;
 
    private:
     sqlite3_stmt* statement_;
@@ -48,7 +52,9 @@ class SqliteDatabase {
 
   void execute_script(const char* sql);
   // `sql` must be a string literal: its address identifies the cached statement. `visitor` must not run the same one.
-  void execute(const char* sql, std::initializer_list<std::int64_t> parameters, const RowVisitor& visitor = {});
+  // A parameter after `parameters` gets `blob`, or NULL if that is empty.
+  void execute(const char* sql, std::initializer_list<std::int64_t> parameters, const RowVisitor& visitor = {},
+               ByteView blob = {});
   // Every change must go through this. It may call `body` twice.
   void run_transaction(const std::function<void()>& body);
   [[nodiscard]] bool has_deferred_writes() const { return has_deferred_writes_; }

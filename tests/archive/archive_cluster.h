@@ -53,6 +53,8 @@ struct DiskLimits {
   Duration read_delay{};
   Duration write_delay{};
   Duration index_delay{};
+  // Counts the tasks of IoClass::kRead.
+  int client_task_count = 0;
 };
 
 struct ReadResult {
@@ -165,6 +167,7 @@ class ArchiveCluster final : private Observer, private ArchiveClient::Listener {
 
     explicit TestDisk(std::uint64_t seed);
     void submit_task(IoClass io_class, std::function<void()> work, std::function<void()> handle_completion) override {
+      limits.client_task_count += io_class == IoClass::kRead ? 1 : 0;
       tasks.push_back({io_class, std::move(work), std::move(handle_completion)});
     }
     // Returns whether any has completed.

@@ -197,6 +197,26 @@ TEST_F(SoleArchiveDisks, SeekReadsOnlyTheRecordsNearItsKeyframe) {
   EXPECT_LT(cluster.get_time() - start, 500ms);
 }
 
+TEST_F(ArchiveDisks, TimeLapseReadsEachKeyframeOnOneNode) {
+  store_blocks(1900);
+  for (std::uint32_t node = 0; node < 3; ++node) cluster.restart_node(node);
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  cluster.run_for(1s);
+  const auto count_reads = [&] {
+    int read_count = 0;
+    for (std::uint32_t node = 0; node < 3; ++node) {
+      for (DiskIndex disk = 1; disk <= kDiskCount; ++disk)
+        read_count += cluster.get_disk_limits(node, disk).client_task_count;
+    }
+    return read_count;
+  };
+  const int old_read_count = count_reads();
+  const ReadQuery query{.keyframes_only = true, .keyframe_spacing = 9s, .page_bytes = 20'000};
+  EXPECT_EQ(cluster.read_blocks(query).sequences, make_sequences(0, 2000, 50));
+  // A directory and the media.
+  EXPECT_LE(count_reads() - old_read_count, 2 * 40);
+}
+
 TEST_F(ArchiveDisks, DiskOfAnotherNodeIsNotUsed) {
   const SimulatedFileSystem::Snapshot foreign = cluster.get_disk(1, 1).take_snapshot();
   replace_disk(1, foreign);

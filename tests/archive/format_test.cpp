@@ -178,6 +178,40 @@ TEST(ArchiveExtentIndex, RunsAreTheUnionOfTheExtentsAfterAnyChanges) {
   }
 }
 
+TEST(ArchiveExtentIndex, KeyframesAreExactOrUnknown) {
+  Random random(1);
+  for (int round = 0; round < 200; ++round) {
+    std::vector<Extent> extents;
+    std::vector<std::pair<BlockNumber, UtcTime>> expected;
+    const double keyframe_ratio = random.draw_unit() * random.draw_unit();
+    UtcTime time = kStartUtc;
+    for (std::uint32_t sequence = 1; sequence <= 200; ++sequence) {
+      // The clock may step back by more than a block.
+      time += from_seconds(random.draw_uniform(-0.03, 0.1));
+      const BlockHeader header{.id = {kEpoch, sequence},
+                               .capture_utc = time,
+                               .duration = 20ms,
+                               .is_keyframe = random.draw_bernoulli(keyframe_ratio)};
+      add_to_extents(extents, {header, 5000}, 1, 0);
+      if (header.is_keyframe) expected.emplace_back(header.id.to_number(), time);
+    }
+    ExtentIndex index("", false);
+    index.add_file({1}, extents);
+    std::vector<std::pair<BlockNumber, UtcTime>> found;
+    for (const Extent& extent : index.list_file_extents(1)) {
+      const std::vector<ListedBlock> keyframes = index.find_keyframes(extent).value();
+      for (const ListedBlock& keyframe : keyframes) found.emplace_back(keyframe.number, keyframe.capture_utc);
+    }
+    ASSERT_EQ(found, expected) << "round " << round;
+
+    const BlockNumber number = std::ranges::max(extents, {}, [](const Extent& extent) {
+                                 return extent.blocks.end - extent.blocks.begin;
+                               }).blocks.begin;
+    index.add_file({2}, std::array{Extent{0, {number, number + 1}, {kStartUtc, kStartUtc + 1s}, 2}});
+    EXPECT_FALSE(index.find_keyframes(index.find_extent_in_file(1, {0, number}).value()));
+  }
+}
+
 TEST(ArchiveExtentIndex, NewerFileReplacesOverlappedBlocks) {
   ExtentIndex index("", false);
   index.add_file({.number = 1}, std::vector<Extent>{{.blocks = {10, 50}, .file = 1}});
