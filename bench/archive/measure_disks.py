@@ -13,7 +13,7 @@ The phases run in the given order. The first selects the disks, and `disks` need
   refill    empties one node. Repair takes the newest footage first, so run it alone, on a new --directory.
   replace_disk  the same for one disk. It needs `disks`.
 
-It needs 8 GB in --directory.
+A summary comes last. It needs 12 GB in --directory, and generating 30 days there takes about 8 minutes.
 """
 import random
 import re
@@ -63,6 +63,7 @@ class Experiment:
     def __init__(self, options: Any):
         gop_file = options.directory / ("zeros.bin" if REFILL_PHASES & set(options.phases) else "gop.bin")
         self.day_count, self.read_filter = options.days, options.reads
+        self.summary: list[str] = []
         self.nodes = [cluster.ShimmedArchive(options, index, ARCHIVES, gop_file) for index in range(3)]
         self.gateway = cluster.Gateway(options.programs, options.directory, 0,
                                        {"gateway:0": "127.0.0.1:7400"} | ARCHIVES, 400)
@@ -87,6 +88,8 @@ class Experiment:
         after = [node.read_metrics() | node.read_fields() for node in self.nodes]
         elapsed_s = time.monotonic() - start
         print(f"{name}: {result or ''}\n    live: {self.feed.summarize_since(position)}")
+        p99_ms = cluster.get_percentile(self.feed.latencies_ms[position[2]:], 99)
+        self.summary.append(f"{name}: {result or ''} [{p99_ms:.0f}]")
         return [{key: (new[key] - old.get(key, 0)) / elapsed_s for key in new} | {"elapsed_s": elapsed_s}
                 for old, new in zip(before, after)]
 
@@ -114,8 +117,8 @@ class Experiment:
         begin_s = random.uniform(DAY_S, (self.day_count - 1) * DAY_S - duration_s)
         result = self.download_target(random.randrange(400), f"export.mp4?begin={format_time(begin_s)}"
                                       f"&end={format_time(begin_s + duration_s)}{query}", limit_s)
-        return (f"status {result['status']}, {result['size_bytes'] / 1e6:.0f} MB in {result['elapsed_s']:.1f} s, "
-                f"first byte {result['first_byte_s']:.2f} s, {'complete' if result['is_complete'] else 'INCOMPLETE'}")
+        return (f"status {result['status']}, {result['size_bytes'] / 1e6:.0f} MB in {result['elapsed_s']:.2f} s, "
+                f"first byte {result['first_byte_s']:.2f} s{'' if result['is_complete'] else ', INCOMPLETE'}")
 
     def download_all(self, requests: list[tuple[int, str]], concurrency: int) -> str:
         start = time.monotonic()
@@ -132,9 +135,10 @@ class Experiment:
             gop_start_s = random.randrange(DAY_S, (self.day_count - 1) * DAY_S, 2)
             return f"snapshot.jpg?width=320&at={format_time(gop_start_s + gop_offset_s)}"
 
-        def export_concurrently() -> list[str]:
+        def export_concurrently() -> str:
             with ThreadPoolExecutor(8) as pool:
-                return list(pool.map(lambda _: self.export_range(6 * 3600, "", 12).split(",")[1], range(8)))
+                results = pool.map(lambda _: self.export_range(6 * 3600, "", 12), range(8))
+                return f"{sum(float(result.split()[2]) for result in results) / 12:.0f} MB/s"
 
         timeline = f"timeline?begin={format_time(0)}&end={format_time(30 * DAY_S)}"
         cameras = list(range(400))
@@ -187,8 +191,10 @@ class Experiment:
         for node in nodes:
             node.read_metrics()
         print(f"restart of {len(nodes)} nodes: they answer after {time.monotonic() - start:.1f} s")
-        self.print_node_rates(0, self.measure_action("reconciliation", lambda: cluster.wait_until(
-            lambda: bool(nodes[0].read_metrics()["archive_reconciled"]), 60) or "unfinished after 60 s")[0])
+        self.print_node_rates(0, self.measure_action(f"reconciled after a boot of {len(nodes)}", lambda: (
+            "unfinished after 60 s" if cluster.wait_until(
+                lambda: all(node.read_metrics()["archive_reconciled"] for node in nodes), 60) is None
+            else f"{time.monotonic() - start:.1f} s"))[0])
         for node in nodes:
             node.set_fields(is_index_cached=1)
 
@@ -221,12 +227,15 @@ class Experiment:
         shutil.rmtree(removed_directory)
         self.measure_action("seconds until the refill starts", lambda: cluster.wait_until(
             lambda: self.nodes[0].read_metrics()["archive_repair_backlog_blocks"] > 10_000, 600))
+        self.print_node_rates(0, self.measure_action("seconds until its rows are dropped", lambda: cluster.wait_until(
+            lambda: self.nodes[0].read_metrics()["archive_absent_files"] == 0, 1800))[0])
         time.sleep(20)
         self.measure_repair_rate()
 
     def measure_repair_rate(self) -> None:
         for _ in range(2):
             rates = self.measure_action("refill", lambda: time.sleep(45))
+            self.summary[-1] += f" {rates[0]['archive_blocks_repaired_total'] * BLOCK_BYTES / 1e6:.0f} MB/s"
             for index in 0, 1:
                 self.print_node_rates(index, rates[index])
 
@@ -248,6 +257,8 @@ def main() -> None:
             experiment.select_array(phase)
         else:
             getattr(experiment, f"measure_{phase}")()
+    print("=== summary, with [p99 to saved, in ms]", *experiment.summary, sep="\n")
+    print("whole run:", experiment.feed.summarize_since((0, 0, 0)))
 
 
 if __name__ == "__main__":

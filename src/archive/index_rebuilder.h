@@ -15,6 +15,7 @@ class IndexRebuilder {
   IndexRebuilder(DataFiles& files, IndexQueue& index);
 
   [[nodiscard]] std::size_t get_remaining_file_count() const { return unindexed_files_.size() + scans_.size(); }
+  [[nodiscard]] std::size_t get_absent_file_count() const { return absent_files_.size(); }
   // Whether the disks may have blocks that the index lacks.
   [[nodiscard]] bool has_unindexed_files() const {
     return get_remaining_file_count() > 0 || disk_change_count_ != files_.get_disk_change_count();

@@ -101,6 +101,7 @@ void Storage::visit_metrics(const MetricVisitor& visitor) const {
   visitor("archive_bytes_expired_total", static_cast<double>(retention_.get_deleted_bytes()));
   visitor("archive_held_bytes", static_cast<double>(hold_keeper_.get_held_bytes()));
   visitor("archive_sealed_segments", static_cast<double>(log_.get_sealed_segments().size()));
+  visitor("archive_absent_files", static_cast<double>(rebuilder_.get_absent_file_count()));
   visitor("archive_unindexed_files", static_cast<double>(rebuilder_.get_remaining_file_count()));
 }
 
