@@ -546,7 +546,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listIncidents
-      summary: List the open incidents and those that changed in the last 24 h, newest first
+      summary: List the open incidents and up to 100 that ended in the last 24 h, newest first
       parameters:
         - {name: all, in: query, description: Includes the older ones., schema: {type: boolean, default: false}}
         - name: cursor
@@ -1115,6 +1115,7 @@ components:
       headers:
         Ridgeline-Capture-Time: {schema: {$ref: "#/components/schemas/Time"}}
         Ridgeline-Dates-Estimated: {schema: {type: boolean}}
+        Ridgeline-Age-Unverified: {description: Absent with `at`., schema: {type: boolean}}
       content:
         image/jpeg: {schema: {type: string, format: binary}}
     Groups:

@@ -63,9 +63,10 @@ build_target() (
     sed --unbuffered --regexp-extended '/^ninja: (Entering directory|no work to do)|Re-checking globbed directories/d'
 )
 
-# Installs the console's npm packages unless they match package-lock.json.
+# Usage: install_npm_packages [DIRECTORY]
+# Installs the packages of web/, or of DIRECTORY, unless they match package-lock.json.
 install_npm_packages() (
-  cd web || return
+  cd "${1:-web}" || return
   exec 9< package.json
   flock 9
   [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --ignore-scripts --no-audit --no-fund
@@ -107,4 +108,6 @@ test_console() {
   build_console build
   local script
   for script in lint test test:browser; do npm --prefix web run --silent "$script"; done
+  install_npm_packages detector
+  for script in lint test; do npm --prefix detector run --silent "$script"; done
 }

@@ -8,7 +8,15 @@ const outputDirectory = argv[2];
 if (!outputDirectory) throw new Error("usage: npm run build -- OUTPUT_DIRECTORY");
 
 await build({
-  entryPoints: ["src/main.tsx", "src/service_worker.ts", "src/index.html", "src/icon.svg"],
+  entryPoints: [
+    "src/main.tsx",
+    "src/service_worker.ts",
+    "src/ticker.ts",
+    "src/share.ts",
+    "src/index.html",
+    "src/share.html",
+    "src/icon.svg",
+  ],
   outdir: outputDirectory,
   bundle: true,
   minify: true,

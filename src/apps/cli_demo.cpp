@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "apps/cli.h"
+#include "apps/demo_detector.h"
 #include "apps/run_display.h"
 #include "config/node_config.h"
 #include "demo_scenario.h"
@@ -23,6 +24,7 @@ struct DemoArguments {
   std::filesystem::path output_directory = "out/demo";
   int camera_count = 0;
   bool skips_browser = false;
+  bool skips_detector = false;
 };
 
 void name_cameras(NodeConfig& config) {
@@ -51,7 +53,8 @@ void open_console(const std::filesystem::path& output_directory, const Endpoints
 
 bool has_display() { return std::getenv("DISPLAY") != nullptr || std::getenv("WAYLAND_DISPLAY") != nullptr; }
 
-void print_instructions(const Scenario& scenario, const UpOptions& options, const Endpoints& endpoints) {
+void print_instructions(const Scenario& scenario, const UpOptions& options, const Endpoints& endpoints,
+                        bool has_detector) {
   const TopologySettings& topology = scenario.topology;
   fmt::print("{} cameras, {} relays, {} gateways and {} archive nodes are running, each as its own process.\n\n",
              topology.camera_count, topology.relay_count, topology.gateway_positions.size(), topology.archive_count);
@@ -63,6 +66,7 @@ void print_instructions(const Scenario& scenario, const UpOptions& options, cons
              endpoints.token);
   fmt::print("  Status:   {} status --endpoints {}\n", (options.program_directory / "ridgeline").string(),
              (options.output_directory / "endpoints.json").string());
+  if (has_detector) fmt::print("  Smoke:    a simulated detection raises an alarm in the console within a minute\n");
   fmt::print("  Failover: pkill -f '{}'   (any killed node restarts after {:g} s)\n\nCtrl-C stops everything.\n",
              (std::filesystem::absolute(options.output_directory) / "nodes/gateway-0/").string(),
              to_seconds(kRestartDelay));
@@ -81,9 +85,15 @@ int run_demo(const DemoArguments& arguments) {
   options.output_directory = arguments.output_directory;
   options.records_history = false;
   options.restart_delay = kRestartDelay;
-  options.adjust_node_config = name_cameras;
+  std::map<CameraId, Position> camera_positions;
+  options.adjust_node_config = [&](NodeConfig& config) {
+    name_cameras(config);
+    if (config.id.role == Role::kCamera) camera_positions[config.id.index] = config.mesh.position;
+  };
+  std::jthread detector;
   options.on_ready = [&](const Endpoints& endpoints) {
-    print_instructions(scenario, options, endpoints);
+    print_instructions(scenario, options, endpoints, !arguments.skips_detector);
+    if (!arguments.skips_detector) detector = start_demo_detector(endpoints, camera_positions);
     if (!arguments.skips_browser && has_display() && std::filesystem::is_directory(options.get_console_directory())) {
       open_console(options.output_directory, endpoints);
     }
@@ -98,6 +108,7 @@ Subcommand::Action define_demo(CLI::App& app) {
       ->type_name("DIR");
   app.add_option("--cameras", arguments->camera_count, "Camera count [by core count]")->check(CLI::Range(1, 64));
   app.add_flag("--no-browser", arguments->skips_browser, "Do not open the console in a browser");
+  app.add_flag("--no-detector", arguments->skips_detector, "Post no simulated detections");
   return [arguments] { return run_demo(*arguments); };
 }
 

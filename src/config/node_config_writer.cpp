@@ -159,7 +159,8 @@ std::string format_value(toml::node_view<const toml::node> value) {
 void collect_changed_keys(const toml::table& before, const toml::table& after, const std::string& prefix,
                           std::set<std::string>& names) {
   static const std::set<std::string> kReloadedKeys{
-      "accepted_mesh_key", "radio.neighbors", "camera_keys", "token", "user", "site", "site_ids", "http.gateway_urls"};
+      "accepted_mesh_key", "radio.neighbors",  "camera_keys", "token", "user", "webhook", "site",
+      "site_ids",          "http.gateway_urls"};
   for (const toml::table* table : {&before, &after}) {
     for (const auto& [key, value] : *table) {
       const std::string name = prefix + std::string(key.str());

@@ -43,9 +43,11 @@ TEST_F(IncidentApiTest, DetectionIsLocatedConfirmedPinnedAndHeld) {
   const Json final_hold = get_json("holds")["holds"].at(0);
   EXPECT_EQ(final_hold["cameras"], Json::array({3, 4}));
   EXPECT_LT(parse_utc(final_hold["end"]), get_utc() + 1h);
+  call_api(http::verb::delete_, "holds/" + final_hold["id"].get<std::string>());
+  EXPECT_EQ(get_json(path)["held"], false);
   std::vector<Json> actions;
   for (const Json& entry : read_audit_log()) actions.push_back(entry["action"]);
-  EXPECT_THAT(actions, testing::ElementsAre("detect", "change_incident", "change_incident"));
+  EXPECT_THAT(actions, testing::ElementsAre("detect", "change_incident", "change_incident", "release_hold"));
 }
 
 TEST_F(IncidentApiTest, ArchiveRestoresIncidentsToAGatewayThatHasLostItsDisk) {

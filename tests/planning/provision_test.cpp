@@ -259,6 +259,24 @@ TEST_F(ProvisionTest, RemovingACameraOrAnAccountOrARightIsARevocation) {
   EXPECT_THAT(repeat_run(kHeader + kOtherSites, {.removed_labels = {"c1"}}), ElementsAre("reload gateway-0"));
 }
 
+TEST_F(ProvisionTest, WebhookAndDetectorReachTheGatewaysWithoutARestart) {
+  provision_sites(kSites);
+  const auto write_accounts = [&](const std::string& secret) {
+    write_secret_file(output_directory / "accounts.toml",
+                      fmt::format("token = [{{name = 'a', role = 'detector', token_hash = '{}'}}]\n"
+                                  "[[webhook]]\nurl = 'https://cad.example/a'\nunconfirmed = true\nsecret = '{}'",
+                                  hash_api_token("a"), secret));
+  };
+  write_accounts("password");
+  EXPECT_THAT([&] { provision_sites(kSites); }, throws_config_error("accounts.toml: the secret of the webhook"));
+  write_accounts("whsec_" + std::string(32, 'A'));
+  EXPECT_THAT(provision_sites(kSites), ElementsAre("reload gateway-0"));
+  const HttpDirectory accounts = load_node("gateway-0").http.directory;
+  EXPECT_EQ(accounts.tokens.back().role, AccessRole::kDetector);
+  EXPECT_TRUE(accounts.webhooks.at(0).includes_unconfirmed);
+  EXPECT_THAT(read_file("nodes/gateway-0/node.toml"), Not(HasSubstr("cad.example")));
+}
+
 TEST_F(ProvisionTest, AReloadNeverReplacesAnActionThatRestarts) {
   confirms_actions = false;
   provision_sites(kSites);

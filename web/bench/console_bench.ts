@@ -10,7 +10,7 @@ const soakSeconds = Number(process.argv[3] ?? 60);
 const allCameras = [...Array(cameraCount).keys()];
 
 const cluster = new Cluster();
-await cluster.start("demo", "--no-browser", "--cameras", String(cameraCount));
+await cluster.start("demo", "--no-browser", "--no-detector", "--cameras", String(cameraCount));
 const browser = await launchChromium();
 const page = await browser.newPage({ viewport: { width: 1920, height: 1080 } });
 const [browserSession, pageSession] = [await browser.newBrowserCDPSession(), await page.context().newCDPSession(page)];

@@ -5,6 +5,7 @@ import "./styles/tile.css";
 import "./styles/camera.css";
 import "./styles/map.css";
 import "./styles/phone.css";
+import "./styles/incidents.css";
 import { render } from "preact";
 import { watchBearingExpiry } from "./app/bearing_set";
 import { guardDoubleClicks } from "./app/double_click";

@@ -4,6 +4,7 @@
 #include "gateway/http/archive_reader.h"
 #include "gateway/http/credentials.h"
 #include "gateway/http/handlers.h"
+#include "gateway/http/incident_job.h"
 #include "gateway/http/incident_json.h"
 #include "gateway/http/request_parameters.h"
 #include "gateway/http/utc_text.h"
@@ -59,6 +60,7 @@ Task<> change_hold(Exchange& exchange, std::string_view audit_action, Json subje
   if (result.status == HoldStatus::kNotFound) exchange.connection.set_header("Ridgeline-Confirmed", "true");
   const Json body = describe_hold(check_change(result));
   audit_request(exchange, audit_action, {{"hold", body}});
+  if (audit_action == "release_hold") record_hold_release(exchange.server, result.holds.front());
   co_await exchange.connection.send_json(body);
 }
 

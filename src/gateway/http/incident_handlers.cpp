@@ -15,8 +15,9 @@ constexpr std::size_t kMaxNoteLength = 2000;
 constexpr std::size_t kMaxChangeCount = 2000;
 constexpr std::size_t kMaxOpenIncidentCount = 2000;
 constexpr double kMaxRadiusM = 100'000;
-// How long the default list keeps an incident that was dismissed or closed.
+// Of the dismissed and closed incidents in the default list, which a console must load before its first alarm.
 constexpr Duration kRecentDuration = 24h;
+constexpr std::ptrdiff_t kMaxEndedCount = 100;
 constexpr int kPictureWidth = 1280;
 constexpr Duration kMaxPictureAge = 30s;
 
@@ -101,6 +102,15 @@ Task<> save_change(Exchange& exchange, std::string_view action, IncidentChange c
   co_await send_incident(exchange, format_record_id(change.incident));
 }
 
+void remove_old_incidents(std::vector<IncidentPointer>& incidents, UtcTime now) {
+  std::erase_if(incidents, [&](const IncidentPointer& incident) {
+    return !incident->is_open() && incident->revision_time < now - kRecentDuration;
+  });
+  const auto ended = std::ranges::partition(incidents, &Incident::is_open);
+  std::ranges::sort(ended, std::greater{}, &Incident::revision_time);
+  incidents.erase(ended.begin() + std::min(std::ssize(ended), kMaxEndedCount), ended.end());
+}
+
 // A cursor is valid for one run of one gateway. Any other gives 0.
 std::uint64_t parse_cursor(const Exchange& exchange) {
   const std::string cursor = exchange.connection.get_request().find_parameter("cursor").value_or("0-0");
@@ -122,10 +132,7 @@ Task<> handle_list_incidents(Exchange& exchange) {
     IncidentIndex::Changes changes =
         server.table.use_index([&](IncidentIndex& index) { return index.list_changes(sequence); });
     const UtcTime now = server.get_utc();
-    std::erase_if(changes.incidents, [&](const IncidentPointer& incident) {
-      return changes.is_complete && !includes_all && !incident->is_open() &&
-             incident->revision_time < now - kRecentDuration;
-    });
+    if (changes.is_complete && !includes_all) remove_old_incidents(changes.incidents, now);
     std::ranges::sort(changes.incidents, std::greater{}, &Incident::start_time);
     const auto describe = [&](const IncidentPointer& incident) { return describe_incident(*directory, *incident); };
     return format_json({{"time", format_utc(now)},

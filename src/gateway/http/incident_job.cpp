@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kTakeoverDelay = 15s;
+constexpr std::string_view kHoldCreatorPrefix = "incident ";
 
 struct PendingIncident {
   MonotonicTime start_time;
@@ -87,7 +88,7 @@ class HoldJob final : public IncidentJob {
     HoldPlan plan = incident.plan_hold().value();
     return {plan.id,
             get_incident_name(*server_.get_directory(), incident).substr(0, kMaxNameBytes),
-            "incident " + format_record_id(incident.id),
+            std::string(kHoldCreatorPrefix) + format_record_id(incident.id),
             server_.get_utc(),
             std::move(plan.cameras),
             plan.begin,
@@ -157,6 +158,16 @@ Task<> keep_incidents(ServerState& server) {
 Task<> hold_incident_footage(ServerState& server) {
   HoldJob job(server);
   co_await run_incident_job(server, job);
+}
+
+void record_hold_release(ServerState& server, const Hold& hold) {
+  if (!hold.created_by.starts_with(kHoldCreatorPrefix)) return;
+  const IncidentId id = parse_record_id(hold.created_by.substr(kHoldCreatorPrefix.size())).value_or(0);
+  const IncidentPointer incident =
+      server.table.use_index([&](IncidentIndex& index) { return index.find_incident(id); });
+  if (incident)
+    server.table.put_incident_record(IncidentHold{id, hold.id, incident->revision, true},
+                                     incident->start_time + kIncidentRetention);
 }
 
 bool lacks_hold(const Incident& incident) {

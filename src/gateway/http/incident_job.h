@@ -22,6 +22,8 @@ Task<> run_incident_job(ServerState& server, IncidentJob& job);
 // Pins the cameras of active incidents, holds their footage, and keeps the records of confirmed ones. Never returns.
 Task<> keep_incidents(ServerState& server);
 Task<> hold_incident_footage(ServerState& server);
+// Call once an operator has released `hold`, which may be an incident's.
+void record_hold_release(ServerState& server, const Hold& hold);
 // Whether the archive has yet to confirm the hold that `incident` needs.
 bool lacks_hold(const Incident& incident);
 

@@ -241,6 +241,8 @@ Task<Picture> read_picture(Exchange& exchange, PictureQuery query) {
 Task<> send_picture(Exchange& exchange, const Picture& picture) {
   exchange.connection.set_header("Ridgeline-Capture-Time", format_utc(picture.snapshot.capture_utc));
   exchange.connection.set_header("Ridgeline-Dates-Estimated", picture.is_date_estimated ? "true" : "false");
+  if (picture.age)
+    exchange.connection.set_header("Ridgeline-Age-Unverified", picture.is_age_unverified ? "true" : "false");
   const Bytes& file = picture.snapshot.file;
   const std::string_view body(reinterpret_cast<const char*>(file.data()), file.size());
   co_await exchange.connection.send_response(http::status::ok, "image/jpeg", body);
@@ -265,7 +267,6 @@ Task<> handle_snapshot(Exchange& exchange) {
   exchange.connection.set_header("Ridgeline-Pose", format_json(describe_pose(pose)));
   if (picture.age) {
     exchange.connection.set_header("Ridgeline-Age-Ms", std::to_string(*picture.age / 1ms));
-    exchange.connection.set_header("Ridgeline-Age-Unverified", picture.is_age_unverified ? "true" : "false");
     audit_repeated_request(exchange, "snapshot", {{"camera", exchange.camera}});
   } else {
     audit_request(exchange, "snapshot", {{"camera", exchange.camera}, {"at", format_utc(capture_utc)}});

@@ -11,6 +11,8 @@ namespace {
 constexpr int kRidgeCount = 5;
 // The smoke rises in front of this ridge, and behind the nearer ones.
 constexpr int kSmokeLayer = 2;
+// In focal lengths.
+constexpr double kSmokeHeight = 0.2;
 
 // One plane's value at a crest, or at the horizon, and its change per focal length below that.
 struct Shade {
@@ -37,6 +39,10 @@ double compute_crest(std::uint32_t seed, int layer, double bearing) {
   return 0.09 - layer * (0.022 + 0.006 * layer) + (0.01 + 0.005 * layer) * hills - 0.0002 * layer * layer * trees;
 }
 
+double compute_smoke_base(const Landscape& landscape) {
+  return compute_crest(landscape.seed, kSmokeLayer + 1, landscape.smoke_bearing_deg * kRadiansPerDegree);
+}
+
 // Each column's crest. The sky's is the horizon.
 std::vector<float> compute_crests(std::uint32_t seed, int layer, const Pose& pose, int width, double pixel_size) {
   std::vector<float> crests(width);
@@ -51,15 +57,14 @@ std::vector<float> compute_crests(std::uint32_t seed, int layer, const Pose& pos
 // `top` is the first row's elevation. The plume is vertical at its base, so a click there gives the fire's bearing.
 void draw_smoke(const Landscape& landscape, const Pose& pose, double pixel_size, double top, int plane,
                 AVFrame& picture) {
-  constexpr double kHeight = 0.2;
   const double offset = (landscape.smoke_bearing_deg - pose.bearing_deg) * kRadiansPerDegree;
   if (std::cos(offset) < 0.1) return;
   const int width = plane == 0 ? picture.width : picture.width / 2;
   const int height = plane == 0 ? picture.height : picture.height / 2;
   const double value = std::array{70.0, 120.0, 136.0}[plane];
-  const double base = compute_crest(landscape.seed, kSmokeLayer + 1, landscape.smoke_bearing_deg * kRadiansPerDegree);
+  const double base = compute_smoke_base(landscape);
   for (std::ptrdiff_t row = 0; row < height; ++row) {
-    const double rise = ((top - static_cast<double>(row) * pixel_size) * std::cos(offset) - base) / kHeight;
+    const double rise = ((top - static_cast<double>(row) * pixel_size) * std::cos(offset) - base) / kSmokeHeight;
     if (rise < -0.1 || rise > 1) continue;
     const double center = width / 2.0 + (std::tan(offset) + 0.05 * rise * rise) / pixel_size;
     const double radius = (0.006 + 0.04 * rise) * (1 + 0.12 * std::sin(40 * rise)) / pixel_size;
@@ -74,6 +79,20 @@ void draw_smoke(const Landscape& landscape, const Pose& pose, double pixel_size,
 }
 
 }  // namespace
+
+std::optional<SmokeBox> find_smoke_box(const Landscape& landscape, const Pose& pose, double aspect_ratio) {
+  constexpr double kHalfWidth = 0.03;
+  const double offset = (landscape.smoke_bearing_deg - pose.bearing_deg) * kRadiansPerDegree;
+  const double width = 2 * compute_half_width(pose.field_of_view_deg);
+  const auto get_row = [&](double elevation) {
+    return 0.5 + (std::tan(pose.tilt_deg * kRadiansPerDegree) - elevation / std::cos(offset)) * aspect_ratio / width;
+  };
+  const double base = compute_smoke_base(landscape);
+  const SmokeBox box{0.5 + (std::tan(offset) - kHalfWidth) / width, get_row(base + kSmokeHeight / 2),
+                     0.5 + (std::tan(offset) + kHalfWidth) / width, get_row(base)};
+  const bool is_visible = std::cos(offset) > 0 && box.left >= 0 && box.top >= 0 && box.right <= 1 && box.bottom <= 1;
+  return is_visible ? std::optional(box) : std::nullopt;
+}
 
 // Tilt shifts the picture, which is close to a rotation at small angles.
 void draw_landscape(const Landscape& landscape, const Pose& pose, AVFrame& picture) {

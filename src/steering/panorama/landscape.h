@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "steering/pose.h"
 
@@ -15,6 +16,16 @@ struct Landscape {
   double smoke_bearing_deg = 0;
 };
 
+// Fractions of a picture's width and height, from its top left corner.
+struct SmokeBox {
+  double left = 0;
+  double top = 0;
+  double right = 0;
+  double bottom = 0;
+};
+
+// The lower part of the smoke, where it is still vertical. Empty unless the picture has all of that.
+std::optional<SmokeBox> find_smoke_box(const Landscape& landscape, const Pose& pose, double aspect_ratio);
 // Draws what a camera sees at `pose` into a writable YUV 4:2:0 `picture`.
 void draw_landscape(const Landscape& landscape, const Pose& pose, AVFrame& picture);
 

@@ -6,7 +6,6 @@
 
 #include "core/random.h"
 #include "media/ffmpeg/libav.h"
-#include "steering/panorama/landscape.h"
 #include "steering/simulated_ptz_device.h"
 
 namespace ridgeline {
@@ -146,11 +145,19 @@ class PanoramaSource final : public VideoSource {
   std::future<CapturedFrame> encoded_frame_;
 };
 
+Landscape make_landscape(std::uint32_t seed, Position position) {
+  return {seed, std::atan2(kFirePosition.x_m - position.x_m, kFirePosition.y_m - position.y_m) / kRadiansPerDegree};
+}
+
 }  // namespace
 
+std::optional<SmokeBox> find_panorama_smoke(std::uint32_t seed, Position position, const Pose& pose) {
+  return find_smoke_box(make_landscape(seed, position), pose,
+                        static_cast<double>(kMainFormat.width) / kMainFormat.height);
+}
+
 PanoramaCamera make_panorama_camera(std::uint32_t seed, Position position) {
-  const Landscape landscape{
-      seed, std::atan2(kFirePosition.x_m - position.x_m, kFirePosition.y_m - position.y_m) / kRadiansPerDegree};
+  const Landscape landscape = make_landscape(seed, position);
   const PtzCalibration calibration{.bearing_deg = static_cast<double>(seed * kBearingStepDeg % 360),
                                    .tilt_range_deg = {-20, 20},
                                    .field_of_view_deg = 70,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "media/video_source.h"
+#include "steering/panorama/landscape.h"
 #include "steering/ptz_driver.h"
 
 namespace ridgeline {
@@ -15,5 +16,7 @@ struct PanoramaCamera {
 // `seed` selects the landscape and the initial bearing. Every camera sees the smoke of one fire from its `position`.
 // Throws MediaError if FFmpeg lacks libx264.
 PanoramaCamera make_panorama_camera(std::uint32_t seed, Position position);
+// Where that camera shows the smoke at `pose`.
+std::optional<SmokeBox> find_panorama_smoke(std::uint32_t seed, Position position, const Pose& pose);
 
 }  // namespace ridgeline

@@ -5,7 +5,7 @@ export const REQUEST_TIMEOUT_MS = 10_000;
 
 export interface Session {
   name: string;
-  role: "viewer" | "operator";
+  role: "viewer" | "detector" | "operator";
   token: string;
   /** Null for an API token. */
   expires: string | null;

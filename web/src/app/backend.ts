@@ -1,6 +1,7 @@
 import { batch, computed, signal } from "@preact/signals";
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
+import { IncidentStore } from "../incidents/incident_store";
 import { listNodeProblems } from "../map/fleet";
 import { getNowMs } from "../stream/clock";
 import { ViewerClient } from "../stream/viewer_client";
@@ -30,17 +31,25 @@ const GROUPS_INTERVAL_MS = 10_000;
 const SITES_INTERVAL_MS = 60_000;
 const MAX_CAMERAS_AGE_MS = 10_000;
 const SESSION_CHECK_TIMEOUT_MS = 3000;
+const IMAGE_TIMEOUT_MS = 30_000;
 const RETRY_INTERVAL_MS = 2000;
 const FAILOVER_RETRY_INTERVAL_MS = 250;
 /** A smaller difference between a camera's dates and the gateway's UTC is the uncertainty of the two estimates. */
 const MIN_CAMERA_CLOCK_ERROR_MS = 3000;
 const nameCollator = new Intl.Collator(undefined, { numeric: true });
 
+let tickerWorker: Worker | undefined;
+/** It is loaded once, since the gateway that served the page may be down at a later login. */
+const getTicker = (): Worker => (tickerWorker ??= new Worker("ticker.js"));
+
 /** One session's connection to the gateways, and what they last reported. */
 export class Backend {
   readonly client: ViewerClient;
   readonly thumbnails: ThumbnailPoller;
   readonly groups = new GroupStore(this);
+  readonly incidents = new IncidentStore(this);
+  /** Rises twice a second, also while the page is hidden. */
+  readonly tickCount = signal(0);
   /** Sorted by name; null until loaded. */
   readonly cameras = signal<Camera[] | null>(null);
   readonly camerasById = computed(() => new Map(this.cameras.value?.map((camera) => [camera.id, camera])));
@@ -101,7 +110,15 @@ export class Backend {
   connect(): () => void {
     this.pollConnections();
     const timer = setInterval(() => this.pollConnections(), CONNECTION_POLL_INTERVAL_MS);
+    const handleTick = (): void => {
+      this.pollConnections();
+      ++this.tickCount.value;
+    };
+    const ticker = getTicker();
+    ticker.addEventListener("message", handleTick);
     const stops = [
+      () => ticker.removeEventListener("message", handleTick),
+      this.incidents.startPollingDetectors(),
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadStatus()),
       this.startPolling(STATUS_INTERVAL_MS, () => this.loadCameras()),
       this.startPolling(STATUS_INTERVAL_MS, () => this.checkSession()),
@@ -219,10 +236,19 @@ export class Backend {
     });
   }
 
+  /** An image element could present the token only in its URL. */
+  loadImage(path: string, signal: AbortSignal): Promise<Response> {
+    const timeout = AbortSignal.timeout(IMAGE_TIMEOUT_MS);
+    return sendRequest(this.makeUrl(path), {
+      token: this.session.token,
+      cache: "default",
+      signal: AbortSignal.any([signal, timeout]),
+    });
+  }
+
   /** `query` must name the terrain's version, since the browser caches the tile. */
   async loadReliefTile(query: string, signal: AbortSignal): Promise<Blob> {
-    const options = { token: this.session.token, cache: "default", signal } as const;
-    return (await sendRequest(this.makeUrl(`relief.png?${query}`), options)).blob();
+    return (await this.loadImage(`relief.png?${query}`, signal)).blob();
   }
 
   async setPinned(camera: number, isPinned: boolean): Promise<void> {
@@ -235,6 +261,7 @@ export class Backend {
     this.thumbnails.poll();
     this.origin.value = this.client.selector.active?.address.origin ?? this.origin.peek();
     this.connectionState.value = this.client.state;
+    this.incidents.poll();
     this.areCamerasOutdated.value =
       this.cameras.peek() !== null && getNowMs() - this.camerasLoadTimeMs.peek() > MAX_CAMERAS_AGE_MS;
   }

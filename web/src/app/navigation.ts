@@ -39,7 +39,7 @@ function readAddress(isNewSession = false): void {
     route.value = next;
     ++navigationCount.value;
     if (next.view === "map") handleMapRoute(next, restorePosition);
-    if (next.view === "map" || next.view === "overview") parentRoute.value = next;
+    if (next.view === "map" || next.view === "overview" || next.view === "incidents") parentRoute.value = next;
     if (next.view !== "wall") return;
     parentRoute.value = { view: "wall" };
     // A reload of one window must not announce a difference from another window's wall.

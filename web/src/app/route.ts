@@ -18,6 +18,7 @@ export type Route =
   | { view: "wall"; cameras?: number[] }
   | { view: "overview" }
   | MapRoute
+  | { view: "incidents"; incident?: string }
   /** `block` tells apart two moments of the same date, after a clock has stepped back. */
   | { view: "camera"; camera: number; atUtcMs?: number; block?: bigint };
 
@@ -84,6 +85,8 @@ export function parseRoute(hash: string): Route | InvalidRoute {
     return /^\d{1,20}$/.test(blockText) ? { ...live, atUtcMs, block: BigInt(blockText) } : { ...live, atUtcMs };
   }
   if (path === "#/overview") return { view: "overview" };
+  const incidents = /^#\/incidents(?:\/([0-9a-f]{1,16}))?\/?$/.exec(path);
+  if (incidents) return { view: "incidents", incident: incidents[1] };
   if (path === "#/map") return parseMapRoute(parameters);
   const cameras = parameters.get("cameras");
   return { view: "wall", cameras: cameras === null ? undefined : parseCameraIds(cameras) };
@@ -100,6 +103,8 @@ export function formatRoute(route: Route): string {
       return route.cameras ? `#/wall?cameras=${route.cameras.join(",")}` : "#/wall";
     case "overview":
       return "#/overview";
+    case "incidents":
+      return route.incident ? `#/incidents/${route.incident}` : "#/incidents";
     case "map":
       if (route.spot) return `#/map?spot=${route.spot.lat.toFixed(5)},${route.spot.lng.toFixed(5)}`;
       if (route.bearings?.length) return `#/map?bearings=${route.bearings.map(formatBearing).join(",")}`;

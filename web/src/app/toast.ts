@@ -25,12 +25,15 @@ export function showError(error: unknown): void {
   showToast(describeError(error));
 }
 
-/** Copies the address `hash` at `origin`. */
-export function copyLink(origin: string, hash: string, subject: string): void {
-  const { href } = new URL(hash, origin);
+export function copyText(text: string, subject: string): void {
   // The clipboard is missing on an insecure page, and may refuse.
   Promise.resolve()
-    .then(() => navigator.clipboard.writeText(href))
-    .then(() => showToast(`Copied a link to ${subject}.`))
-    .catch(() => prompt("Copy this link:", href));
+    .then(() => navigator.clipboard.writeText(text))
+    .then(() => showToast(`Copied ${subject}.`))
+    .catch(() => prompt(`Copy ${subject}:`, text));
+}
+
+/** Copies the address `hash` at `origin`. */
+export function copyLink(origin: string, hash: string, subject: string): void {
+  copyText(new URL(hash, origin).href, `a link to ${subject}`);
 }

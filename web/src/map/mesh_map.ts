@@ -35,7 +35,6 @@ export class MeshMap {
   private clickedTarget: MapTarget | null = null;
 
   constructor(container: HTMLElement, handleClick: (target: MapTarget) => void) {
-    container.append(this.canvas);
     this.map = leaflet.map(container, {
       attributionControl: false,
       zoomControl: false,
@@ -46,6 +45,8 @@ export class MeshMap {
       minZoom: 4,
       maxZoom: MAX_ZOOM,
     });
+    // Above the tiles and below the markers.
+    this.map.getPanes().overlayPane.append(this.canvas);
     leaflet.control.zoom({ position: "topright" }).addTo(this.map);
     leaflet.control.scale({ position: "bottomright" }).addTo(this.map);
     this.map.on("move resize", () => this.paint());
@@ -127,6 +128,9 @@ export class MeshMap {
     if (!context || !scene || !this.hasView) return;
     const { x: width, y: height } = map.getSize();
     Object.assign(canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
+    Object.assign(canvas.style, { width: `${width}px`, height: `${height}px` });
+    // Its pane moves with a drag.
+    leaflet.DomUtil.setPosition(canvas, map.containerPointToLayerPoint([0, 0]));
     context.scale(devicePixelRatio, devicePixelRatio);
     const bounds = map.getBounds();
     const project = (point: GeoPoint): leaflet.Point => map.latLngToContainerPoint(point);

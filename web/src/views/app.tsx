@@ -9,6 +9,8 @@ import { navigateTo, navigationCount, route } from "../app/navigation";
 import { formatRoute } from "../app/route";
 import { session } from "../app/session";
 import { showToast, toast } from "../app/toast";
+import { AlarmBar } from "../incidents/alarm_bar";
+import { IncidentsView } from "../incidents/incidents_view";
 import { BearingBar } from "./bearings";
 import { CameraView } from "./camera_view";
 import { useGroupShortcuts } from "./group_list";
@@ -40,6 +42,7 @@ function Console({ session }: { session: Session }): JSX.Element {
       navigateTo({ view: "map" });
       focusSearchField();
     },
+    i: () => navigateTo({ view: "incidents", incident: backend.incidents.alarms.peek()[0]?.id }),
     b: () => toggleBearingMode(route.value),
     f: () =>
       void (document.fullscreenElement ? document.exitFullscreen() : document.documentElement.requestFullscreen()),
@@ -52,6 +55,7 @@ function Console({ session }: { session: Session }): JSX.Element {
   return (
     <BackendContext.Provider value={backend}>
       <Header onHelp={() => setHelpOpen(true)} />
+      <AlarmBar />
       <BearingBar />
       <CurrentView />
       <ToastBar />
@@ -70,6 +74,8 @@ function CurrentView(): JSX.Element {
       return <OverviewView />;
     case "map":
       return <MapView {...current} />;
+    case "incidents":
+      return <IncidentsView incident={current.incident} />;
     case "camera":
       return (
         <CameraView

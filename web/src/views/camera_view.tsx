@@ -8,6 +8,7 @@ import { navigateToParent, updateAddress } from "../app/navigation";
 import { formatRoute, type Route } from "../app/route";
 import { MINUTE_MS, SECOND_MS } from "../app/time_text";
 import { copyLink } from "../app/toast";
+import { ShareDialog } from "../incidents/share_links";
 import { steeredCamera } from "../steering/commands";
 import { SteeringPanel } from "../steering/steering_panel";
 import type { ArchivePlayer } from "../video/archive_player";
@@ -44,6 +45,7 @@ export function CameraView(props: { camera: number; atUtcMs?: number; block?: bi
   });
   const [selection, setSelection] = useState<Span | null>(null);
   const [dialog, setDialog] = useState<{ kind: "export" | "hold"; range: Span } | null>(null);
+  const [isSharing, setSharing] = useState(false);
   const player = useRef<ArchivePlayer>(null);
   const nearBlock = useRef(block === undefined ? null : { id: block, followsClockStep: true });
   const { holds, holdsError, reloadHolds } = useHolds(camera);
@@ -169,8 +171,12 @@ export function CameraView(props: { camera: number; atUtcMs?: number; block?: bi
             The gateway accepts no camera {camera}. If it was revoked, its footage is still available.
           </p>
         )}
+        {canHold && <button onClick={() => setSharing(true)}>Share without a login…</button>}
         <HoldList camera={camera} holds={holds} error={holdsError} onChange={reloadHolds} />
       </aside>
+      {isSharing && (
+        <ShareDialog title={backend.getCameraName(camera)} target={{ camera }} onClose={() => setSharing(false)} />
+      )}
       {dialog?.kind === "export" && (
         <ExportDialog camera={camera} range={dialog.range} onClose={() => setDialog(null)} />
       )}

@@ -8,11 +8,13 @@ import { formatRoute } from "../app/route";
 import { logOut } from "../app/session";
 import { formatClock, formatZoneOffset } from "../app/time_text";
 import { showToast } from "../app/toast";
+import { isSoundBlocked } from "../incidents/alarm_sound";
 
 const TABS = [
   ["wall", "Wall"],
   ["overview", "Overview"],
   ["map", "Map"],
+  ["incidents", "Incidents"],
 ] as const;
 
 export function Header({ onHelp }: { onHelp: () => void }): JSX.Element {
@@ -26,6 +28,7 @@ export function Header({ onHelp }: { onHelp: () => void }): JSX.Element {
         {TABS.map(([view, title]) => (
           <a key={view} href={formatRoute({ view })} aria-current={route.value.view === view ? "page" : undefined}>
             {title}
+            {view === "incidents" && <IncidentCount />}
           </a>
         ))}
       </nav>
@@ -55,6 +58,42 @@ export function Header({ onHelp }: { onHelp: () => void }): JSX.Element {
         Log out
       </button>
     </header>
+  );
+}
+
+function IncidentCount(): JSX.Element | null {
+  const { alarms, active } = useBackend().incidents;
+  const count = alarms.value.length + active.value.length;
+  const state = alarms.value.length > 0 ? "unconfirmed" : "confirmed";
+  return count === 0 ? null : (
+    <span class="badge" data-incident-state={state}>
+      {count}
+    </span>
+  );
+}
+
+/** Shows only what keeps an alarm from reaching the dispatcher. */
+function AlarmHealth(): JSX.Element {
+  const { detectors, isOutdated } = useBackend().incidents;
+  const stopped = detectors.value.filter(({ up }) => !up);
+  return (
+    <>
+      {isOutdated.value && (
+        <Indicator level="poor" details={["The gateway does not send its incidents."]}>
+          Alarms are outdated
+        </Indicator>
+      )}
+      {stopped.length > 0 && (
+        <Indicator level="poor" details={stopped.map(({ name }) => `The detector ${name} has stopped`)}>
+          Smoke detector stopped
+        </Indicator>
+      )}
+      {isSoundBlocked.value && (
+        <Indicator level="fair" details={["The browser plays alarms once you have clicked on this page."]}>
+          Click to allow sound
+        </Indicator>
+      )}
+    </>
   );
 }
 
@@ -114,6 +153,7 @@ function Health(): JSX.Element {
   const hasQuorum = savingCount >= (status.archives.length === 1 ? 1 : 2);
   return (
     <div class="health">
+      <AlarmHealth />
       <a
         href={formatRoute({ view: "map" })}
         class="indicator"

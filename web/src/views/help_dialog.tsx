@@ -4,6 +4,7 @@ import { Dialog } from "./dialog";
 const SHORTCUTS: Record<string, [keys: string, action: string][]> = {
   Anywhere: [
     ["W O M", "Wall, overview, map"],
+    ["I", "Incidents, at the newest alarm"],
     ["/", "Search, or go to a time or to coordinates"],
     ["1 … 9", "Show a saved group"],
     ["B", "Take bearings"],
@@ -19,6 +20,7 @@ const SHORTCUTS: Record<string, [keys: string, action: string][]> = {
     ["Shift ← →", "Move the tile"],
     ["S", "Hide or show the sidebar"],
   ],
+  Incidents: [["↑ ↓", "The previous or the next one"]],
   Camera: [
     ["Space", "Pause or play"],
     ["← →", "10 s back or forward; a minute with Shift"],

@@ -6,6 +6,9 @@ import { isPhone, useLatest, useShortcuts } from "../app/hooks";
 import { navigateTo } from "../app/navigation";
 import { type MapRoute, MAX_WALL_SIZE } from "../app/route";
 import { createUserSignal } from "../app/session";
+import { createIncidentLayer } from "../incidents/incident_layer";
+import { SpotIncidentForm } from "../incidents/spot_incident_form";
+import { formatGeoPoint } from "../map/coordinates";
 import { DELAY_THRESHOLDS_MS, diagnoseRoute } from "../map/diagnosis";
 import {
   findSightings,
@@ -83,6 +86,14 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
         {typedSpot && !spot && <RemoteSpotPanel spot={typedSpot} distanceKm={siteDistanceKm} />}
         {bearings.length > 0 && sites.size > 0 && <FixPanel bearings={bearings} fix={fixResult} location={location} />}
         {answer === "loading" && <p class="muted">Checking the terrain…</p>}
+        {isSpotReady && (
+          <SpotIncidentForm
+            key={formatGeoPoint(spot)}
+            spot={spot}
+            radiusM={isAnswered(location) ? location.radius_m : fix && Math.round(1000 * fix.majorRadiusKm)}
+            cameras={[...new Set([...bearings, ...sightings].map((entry) => entry.camera))]}
+          />
+        )}
         {isSpotReady && <AimPanel {...{ spot, sightings, sightlines }} />}
         {isSpotReady && (
           <SpotPanel sightings={sightings} hiddenCount={facing.length - sightings.length} sightlines={answer} />
@@ -124,6 +135,15 @@ function MapCanvas({ scene, isSpotReady }: { scene: Scene; isSpotReady: boolean 
 
   const latestScene = useLatest(scene);
   const hasSites = scene.sites.size > 0;
+  const [alarms, active] = [backend.incidents.alarms.value, backend.incidents.active.value];
+  const openIncidents = useLatest([...active, ...alarms]);
+  // A further detection changes no marker.
+  const revisions = openIncidents.current.map(({ id, revision }) => `${id} ${revision}`).join();
+  useLayoutEffect(() => {
+    const openIncident = (incident: string): void => navigateTo({ view: "incidents", incident });
+    return map.current?.addLayer(createIncidentLayer(openIncidents.current, openIncident));
+  }, [openIncidents, revisions]);
+
   useLayoutEffect(() => {
     const { sites, spot, selectedNode = "", sightingNodes, bearings, region = [] } = latestScene.current;
     const findPositions = (nodes: string[]): GeoPoint[] =>

@@ -8,7 +8,7 @@ import { CAMERA_PASSWORD, startOnvifServer } from "../support/onvif_server";
 
 describe("an ONVIF camera", { concurrency: true }, () => {
   const cluster = new Cluster();
-  before(() => cluster.start("demo", "--no-browser", "--cameras", "3"));
+  before(() => cluster.start("demo", "--no-browser", "--no-detector", "--cameras", "3"));
   after(() => cluster.stop());
 
   const getSteering = async (camera: number) => (await cluster.callApi(`cameras/${camera}`)).steering;

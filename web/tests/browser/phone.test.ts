@@ -5,18 +5,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { waitUntil } from "../support/cluster";
 import { Fixture, waitForTiles } from "../support/fixture";
+import { assertLegible } from "../support/layout";
 
 const VIEWPORT = { width: 390, height: 760 };
-
-/** Fails if the element is hidden, leaves the screen or is clipped. */
-async function assertLegible(page: Page, selector: string, minWidth = 1) {
-  const element = page.locator(selector).first();
-  await element.waitFor();
-  const { x, width } = (await element.boundingBox())!;
-  assert.ok(x >= 0 && width >= minWidth && x + width <= page.viewportSize()!.width, `${selector}: ${x} + ${width} px`);
-  const isClipped = await element.evaluate(({ scrollWidth, clientWidth }) => scrollWidth > clientWidth + 1);
-  assert.equal(isClipped, false, `${selector} is clipped`);
-}
 
 /** Each finger moves horizontally, between two fractions of the element's width. */
 async function dragFingers(page: Page, selector: string, fingers: [from: number, to: number][]) {

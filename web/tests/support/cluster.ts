@@ -47,8 +47,8 @@ export class Cluster {
     rmSync(this.directory, { recursive: true, maxRetries: 10 });
   }
 
-  async callApi(path: string, request: RequestInit = {}) {
-    const response = await fetch(`${this.gateways[0]}/api/v1/${path}`, {
+  async callApi(path: string, request: RequestInit = {}, gatewayIndex = 0) {
+    const response = await fetch(`${this.gateways[gatewayIndex]}/api/v1/${path}`, {
       ...request,
       headers: { Authorization: `Bearer ${this.token}` },
     });

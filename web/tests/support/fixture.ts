@@ -53,6 +53,12 @@ export class Fixture {
     this.browser = await launchChromium();
   }
 
+  /** The demo restarts a node that was killed. Two of its six cameras see the smoke. */
+  async startDemo() {
+    await this.cluster.start("demo", "--no-browser", "--cameras", "6");
+    this.browser = await launchChromium();
+  }
+
   async stop() {
     await this.browser?.close();
     await this.cluster.stop();
