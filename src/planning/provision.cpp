@@ -6,6 +6,7 @@
 #include "management/channel_packets.h"
 #include "planning/archive_placement.h"
 #include "planning/client_files.h"
+#include "planning/disk_retirement.h"
 #include "planning/gateway_certificates.h"
 #include "planning/generated_file.h"
 #include "planning/pending_actions.h"
@@ -91,7 +92,10 @@ class NodeWriter {
       }
     }
     if (site.id.role == Role::kGateway) add_gateway(config);
-    if (site.id.role == Role::kArchive) config.archive = settings.archive;
+    if (site.id.role == Role::kArchive) {
+      config.archive = settings.archive;
+      config.archive.disks = list_site_disks(settings, site);
+    }
     if (site.id.role == Role::kCamera) {
       config.video = site.video;
       config.steering = site.steering;
@@ -232,6 +236,8 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   Registry registry = previous_registry;
   std::ranges::move(update_registry(registry, plan, changes), std::back_inserter(result.warnings));
   check_archive_steps_applied(previous_registry, registry, pending_actions);
+  if (auto warning = check_disk_retirement(plan, nodes_directory, pending_actions))
+    result.warnings.push_back(*std::move(warning));
   if (changes.rotates_mesh_key) check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);
   const NetworkMap network = build_network_map(plan);
   check_addresses(output_directory, previous_registry, plan, network);

@@ -107,6 +107,13 @@ PlanSettings load_plan_settings(const std::filesystem::path& path) {
   read_video(root.get_table("video"), settings);
   read_http(root.get_table("http"), settings.http);
   read_archive_settings(root.get_table("archive"), settings.archive);
+  const TomlTable retired_disks = root.get_table("archive").get_table("retired_disks");
+  for (const std::string& label : retired_disks.list_keys()) {
+    for (const std::string& disk : settings.retired_disks[label] = retired_disks.find_strings(label).value()) {
+      if (std::ranges::count(settings.archive.disks, disk) == 0)
+        retired_disks.throw_error(label, "has \"" + disk + "\", which is not in archive.disks");
+    }
+  }
   root.reject_unknown_keys();
   return settings;
 }

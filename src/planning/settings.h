@@ -39,6 +39,8 @@ struct PlanSettings {
   // Without TLS files, each gateway gets a self-signed certificate. An empty bind_address is the wired address.
   HttpConfig http{.bind_address = "", .console_directory = "/usr/share/ridgeline/console"};
   ArchiveConfig archive;
+  // By site ID, those of `archive.disks` that the node does not use.
+  std::map<std::string, std::vector<std::string>> retired_disks;
   // Holds a directory for each camera and archive node.
   std::filesystem::path data_directory = "/var/lib/ridgeline";
 };

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/text_file.h"
 #include "testbed/simulator/step.h"
 
 namespace ridgeline::archive {
@@ -104,6 +105,14 @@ double find_metric(const Node& node, std::string_view name) {
 }
 
 }  // namespace
+
+void copy_files(const std::filesystem::path& directory, FileSystem& disk) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string text = read_text_file(entry.path());
+    const SharedBytes content(Bytes(text.begin(), text.end()));
+    disk.open_file(entry.path().filename())->append({&content, 1});
+  }
+}
 
 Block make_block(CameraId camera, std::uint32_t sequence, std::uint32_t epoch) {
   const BlockId id{epoch, sequence};

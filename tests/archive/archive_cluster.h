@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <filesystem>
 #include <list>
 #include <map>
 #include <set>
@@ -29,6 +30,8 @@ constexpr BlockKey make_key(CameraId camera, std::uint32_t sequence) {
 
 // Holds the blocks [begin, end) of `camera`.
 Hold make_hold(CameraId camera, std::uint32_t begin, std::uint32_t end);
+
+void copy_files(const std::filesystem::path& directory, FileSystem& disk);
 
 // A record entry and the file that holds it.
 struct DiskCopy {

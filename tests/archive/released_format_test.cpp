@@ -18,14 +18,6 @@ using testing::ElementsAre;
 
 const std::filesystem::path kFixtureDirectory = RIDGELINE_SOURCE_DIRECTORY "/tests/archive/release_0.1.0";
 
-void copy_files(const std::filesystem::path& directory, FileSystem& disk) {
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    const std::string text = read_text_file(entry.path());
-    const SharedBytes content(Bytes(text.begin(), text.end()));
-    disk.open_file(entry.path().filename())->append({&content, 1});
-  }
-}
-
 // Two chunk files and a segment, with 8 blocks of each of two cameras, in two epochs.
 TEST(ReleasedFormat, ArchiveOpensWholeWithAndWithoutItsIndex) {
   const TemporaryDirectory directory;

@@ -438,6 +438,60 @@ class DeploymentTest(unittest.TestCase):
         result = subprocess.run(["ffprobe", "rtsp://127.0.0.1:8554/C1"], capture_output=True, text=True)
         self.assertIn("401", result.stderr)
 
+    def test_disks_are_added_replaced_and_retired(self):
+        installation = self.installation
+        settings_path = installation.directory / "settings.toml"
+        settings = settings_path.read_text()
+        data_directory = installation.directory / "data" / installation.nodes["A1"]["directory"]
+
+        def deploy_disks(*names, retired="{}"):
+            for site in ("A1", "A2", "A3"):
+                for name in names:
+                    (data_directory.with_name(installation.nodes[site]["directory"]) / name).mkdir(exist_ok=True)
+            settings_path.write_text(f"{settings}[archive]\ndisks = {list(names)}\nretired_disks = {retired}\n"
+                                     "segment_mib = 0.05\n")
+            self.assertEqual(installation.deploy_sites()["A1"], "restart")
+
+        def read_metrics():
+            return installation.send_request("/metrics", installation.get_operator_token())[1].decode()
+
+        def wait_for_disks(**expected):
+            """The alerts RidgelineArchiveDiskFailed and RidgelineArchiveNotReconciled follow these metrics."""
+            def read_states():
+                status = subprocess.run([BINARY_DIRECTORY / "ridgeline", "status", "--endpoints",
+                                         installation.output_directory / "endpoints.json"],
+                                        capture_output=True, text=True).stdout
+                disks = re.search(r"archive:0.*((\n +disk .*)*)", status)
+                return (dict(re.findall(r"disk (\w+): (\w+)", disks[1] if disks else "")),
+                        dict(re.findall(r'disk_writable{node="archive:0".*disk="(\w+)".*} (\d)', read_metrics())))
+            writable = {name: str(int(state == "up")) for name, state in expected.items()}
+            wait_until(lambda: read_states() == (expected, writable), f"the disks of A1 are {expected}")
+
+        def has_footage(name):
+            return any((data_directory / name).glob("*.chunks"))
+
+        deploy_disks("a", "b")
+        wait_for_disks(a="up", b="up")
+        query = self.wait_until_saved("C1")
+        footage = self.export_footage("C1", query, "G1")
+        deploy_disks("a", "b", "c")
+        wait_for_disks(a="up", b="up", c="up")
+        wait_until(lambda: all(map(has_footage, "abc")), "each disk has footage")
+        (data_directory / "a").rename(data_directory / "failed")
+        wait_for_disks(a="OFFLINE", b="up", c="up")
+        (data_directory / "a").mkdir()
+        wait_for_disks(a="up", b="up", c="up")
+        with self.assertRaisesRegex(AssertionError, "A1, A2.*A3 would all lose a disk"):
+            deploy_disks("a", "c")
+        deploy_disks("a", "b", "c", retired="{A1 = ['b']}")
+        wait_for_disks(a="up", c="up")
+        reconciled = 'ridgeline_archive_reconciled{node="archive:0",site_id="A1"} 1'
+        wait_until(lambda: reconciled in read_metrics(), "A1 has copied the footage of both disks")
+        for site in ("A2", "A3"):
+            installation.stop_process(site)
+            self.addCleanup(installation.start_node, site)
+        self.assertEqual(self.export_footage("C1", query + "&allow_incomplete=true", "G1"), footage)
+
     def test_prometheus_scrapes_the_gateways_and_raises_alerts(self):
         installation = self.installation
         for path in ("/healthz", "/readyz"):

@@ -381,6 +381,27 @@ TEST_F(ProvisionTest, AGatewaysCopyInABackupOfTheWholeDirectoryIsNotItsCurrentOn
               throws_config_error("lacks c3, c4"));
 }
 
+TEST_F(ProvisionTest, RetiresADiskOnOneNodeAtATime) {
+  const auto provision_disks = [&](const std::string& disks, const std::string& retired_disks) {
+    return provision_sites(kSites, {},
+                           kSettings + "[archive]\ndisks = [" + disks + "]\nretired_disks = {" + retired_disks + "}");
+  };
+  provision_disks("'x', 'y'", "");
+  EXPECT_THAT([&] { provision_disks("'x'", ""); }, throws_config_error("would all lose a disk"));
+  EXPECT_THAT([&] { provision_disks("'x', 'y'", "a1 = ['z']"); }, throws_config_error("not in archive.disks"));
+  EXPECT_THAT([&] { provision_disks("'x', 'y'", "g1 = ['y']"); }, throws_config_error("no archive node"));
+  provision_disks("'x', 'y'", "a1 = ['y']");
+  EXPECT_THAT(load_node("archive-0").archive.disks, ElementsAre("x"));
+  EXPECT_THAT(load_node("archive-1").archive.disks, ElementsAre("x", "y"));
+
+  confirms_actions = false;
+  EXPECT_THAT([&] { provision_disks("'x', 'y'", "a1 = ['y'], a2 = ['y']"); }, throws_config_error("actions of a1"));
+  confirms_actions = true;
+  provision_disks("'x', 'y'", "a1 = ['y'], a2 = ['y']");
+  provision_disks("'x'", "");
+  EXPECT_THAT(load_node("archive-2").archive.disks, ElementsAre("x"));
+}
+
 TEST_F(ProvisionTest, RefusesToReplaceLostSettingsByTheDefaults) {
   const std::string settings = kSettings + "archive.retention_days = 90\n";
   const auto provision_without_settings = [&] {
