@@ -51,6 +51,10 @@ async function addSites(page: Page): Promise<void> {
   await page.route("**/api/v1/cameras", (route) => route.fulfill({ body }));
 }
 
+/** It polls more often than Playwright does. */
+const waitForElement = (page: Page, selector: string): Promise<number> =>
+  waitUntil(selector, () => page.locator(selector).count());
+
 /** Until the frame that shows `selector` has been painted. */
 function measureNavigation(page: Page, hash: string, selector: string): Promise<number> {
   return page.evaluate(
@@ -101,9 +105,9 @@ async function measureAlarms(page: Page): Promise<void> {
     const startTimeMs = performance.now();
     const pose = { bearing_deg: 12 * index, tilt_deg: 0, field_of_view_deg: 60 };
     const { incident } = await postDetection(cluster, index % REAL_CAMERA_COUNT, 0.5, { pose, simulated: true });
-    await page.waitForFunction("document.querySelector('.alarm-bar')");
+    await waitForElement(page, ".alarm-bar");
     barTimes.push(performance.now() - startTimeMs);
-    await page.waitForFunction("document.querySelector('.alarm-bar [data-clip-time]')");
+    await waitForElement(page, ".alarm-bar [data-clip-time]");
     clipTimes.push(performance.now() - startTimeMs);
     await postJson(cluster, `incidents/${incident}/changes`, { state: "dismissed" });
     await page.waitForSelector(".alarm-bar", { state: "detached" });
@@ -121,7 +125,7 @@ async function measureLink(path: string): Promise<void> {
     await (await page.context().newCDPSession(page)).send("Network.emulateNetworkConditions", conditions);
     const startTimeMs = performance.now();
     await page.goto(cluster.gateways[0] + path, { waitUntil: "commit" });
-    await page.waitForFunction("document.querySelector('figure')?.dataset.pictureTime");
+    await waitForElement(page, "[data-picture-time]:not([data-picture-time=''])");
     times.push(performance.now() - startTimeMs);
     await page.close();
   }

@@ -37,7 +37,7 @@ describe("incidents", () => {
     await postDetection(cluster, 1, 0.2, { label: MARKUP });
     for (const page of [first, second]) {
       await page.click(`.alarm-bar[data-sounding=true] :text("${MARKUP} 80%")`);
-      await page.waitForFunction("toneCount > 0 && document.title.startsWith('(1) Smoke')");
+      await waitUntil("it has sounded", () => page.evaluate("toneCount > 0 && document.title.startsWith('(1) Smoke')"));
       await assertNoMarkup(page);
     }
     await clickButton(second, "Silence");
