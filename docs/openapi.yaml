@@ -912,6 +912,23 @@ paths:
                   relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/fleet:
+    get:
+      operationId: getFleet
+      summary: Show how far the relays and camera nodes are from their desired state (operator role)
+      responses:
+        "200":
+          description: One gateway leads. The others report only their serials.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  leader: {type: boolean}
+                  files: {$ref: "#/components/schemas/Rollout"}
+                  release: {$ref: "#/components/schemas/Rollout"}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/nodes/{id}/log:
     parameters: [{name: id, in: path, required: true, description: "A site id, or a name such as relay:7", schema: {type: string}}]
     get:
@@ -1356,6 +1373,23 @@ components:
         watched: {type: boolean, description: Has a viewer on any gateway or is pinned.}
         pinned: {type: boolean}
         steering: {$ref: "#/components/schemas/Steering"}
+    Rollout:
+      type: object
+      properties:
+        serial: {type: integer, description: 0 if there is none.}
+        halted: {type: boolean}
+        wave_count: {type: integer}
+        current_count: {type: integer}
+        nodes:
+          description: Those that are not current.
+          type: array
+          items:
+            type: object
+            properties:
+              node: {$ref: "#/components/schemas/Node"}
+              site_id: {$ref: "#/components/schemas/SiteId"}
+              state: {type: string, enum: [updating, unreachable, reverted, refused, skipped]}
+              reason: {type: string}
     SiteId: {type: string, description: "The id in the site list, such as R9, or else the node."}
     Steering:
       type: object

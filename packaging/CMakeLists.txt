@@ -17,10 +17,6 @@ install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-ridgeline.c
 install(FILES debian/lintian-overrides DESTINATION ${CMAKE_INSTALL_DATADIR}/lintian/overrides RENAME ridgeline)
 
 foreach(role ${roles})
-  set(role_settings "")
-  if(role MATCHES "camera|archive|gateway")
-    set(role_settings "StateDirectory=ridgeline/${role}-%i\nStateDirectoryMode=0700\n")
-  endif()
   # A gateway may listen on port 443.
   set(capabilities "")
   if(role STREQUAL "gateway")
@@ -35,7 +31,6 @@ foreach(role ${roles})
   install(CODE "
     set(role ${role})
     set(proc_subset ${proc_subset})
-    set(role_settings \"${role_settings}\")
     set(capabilities \"${capabilities}\")
     configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/systemd/node.service.in\"
                    \"${CMAKE_CURRENT_BINARY_DIR}/ridgeline-${role}@.service\" @ONLY)")

@@ -1,5 +1,6 @@
 file(GLOB subcommand_sources CONFIGURE_DEPENDS cli_*.cpp)
-add_executable(ridgeline ridgeline_main.cpp age_monitor.cpp demo_detector.cpp run_display.cpp ${subcommand_sources})
+add_executable(ridgeline ridgeline_main.cpp age_monitor.cpp demo_detector.cpp plan_options.cpp run_display.cpp
+                         ${subcommand_sources})
 target_compile_definitions(ridgeline PRIVATE RIDGELINE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ridgeline PRIVATE ridgeline_testbed_simulator ridgeline_testbed_up ridgeline_planning
                                         ridgeline_gateway_http ridgeline_client ridgeline_client_websocket

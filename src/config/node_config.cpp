@@ -184,14 +184,23 @@ AccessRole read_access_role(const TomlTable& table) {
   return static_cast<AccessRole>(name - kAccessRoleNames.begin());
 }
 
-HttpDirectory read_http_directory(const TomlTable& root, const TomlTable& keys) {
-  HttpDirectory directory;
-  directory.gateway_urls = root.get_table("http").find_strings("gateway_urls").value_or(directory.gateway_urls);
-  read_accounts(keys, directory);
+void read_sites(const TomlTable& root, HttpDirectory& directory) {
   for (const TomlTable& table : root.get_tables("site")) directory.sites.push_back(read_map_site(table));
   const TomlTable site_ids = root.get_table("site_ids");
   for (const std::string& key : site_ids.list_keys()) {
     directory.site_ids[convert_node_id(site_ids, key, key)] = get_string(site_ids, key);
+  }
+}
+
+HttpDirectory read_http_directory(const TomlTable& root, const TomlTable& keys) {
+  HttpDirectory directory;
+  directory.gateway_urls = root.get_table("http").find_strings("gateway_urls").value_or(directory.gateway_urls);
+  read_accounts(keys, directory);
+  read_sites(root, directory);
+  if (const std::optional<fs::path> path = root.find_path("sites_file")) {
+    const TomlTable sites = TomlTable::parse_file(*path);
+    read_sites(sites, directory);
+    sites.reject_unknown_keys();
   }
   return directory;
 }
@@ -229,16 +238,17 @@ void read_archive(const TomlTable& root, NodeConfig& config) {
   archive.index_path = config.data_directory / kArchiveIndexFileName;
 }
 
-}  // namespace
-
-TomlTable parse_secret_file(const fs::path& path) {
+std::string read_secret_file(const fs::path& path) {
   std::error_code status_error;
   const fs::perms permissions = fs::status(path, status_error).permissions();
   if (!status_error && (permissions & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
     throw ConfigError(fmt::format("{0}: other users have access to this keys file (mode {1:04o}); run: chmod 600 {0}",
                                   path.string(), static_cast<unsigned>(permissions)));
   }
-  const std::string text = read_text_file(path);
+  return read_text_file(path);
+}
+
+TomlTable parse_secret_text(std::string_view text, const fs::path& path) {
   try {
     return TomlTable::parse_text(text, path, true);
   } catch (const ConfigError& error) {
@@ -248,6 +258,14 @@ TomlTable parse_secret_file(const fs::path& path) {
                                   message.substr(0, message.find(": ", path.native().size()))));
   }
 }
+
+fs::path find_keys_path(const TomlTable& root) {
+  return root.find_path("keys_file").value_or(root.get_file_path().parent_path() / "keys.toml");
+}
+
+}  // namespace
+
+TomlTable parse_secret_file(const fs::path& path) { return parse_secret_text(read_secret_file(path), path); }
 
 Key read_key(const TomlTable& table, std::string_view key) {
   if (!table.has_key(key)) table.throw_error(key, "is required");
@@ -346,14 +364,25 @@ ProtocolOptions read_protocol_options(const TomlTable& table, ProtocolOptions op
   return options;
 }
 
-NodeConfig load_node_config(const fs::path& path) {
-  const TomlTable root = TomlTable::parse_file(path);
+NodeConfig load_node_config(const fs::path& path) { return parse_node_config(read_node_config_text(path), path); }
+
+NodeConfigText read_node_config_text(const fs::path& path) {
+  const std::string text = read_text_file(path);
+  const TomlTable root = TomlTable::parse_text(text, path);
+  // Any other TOML file gets this error, rather than one about a missing keys file.
+  read_node_id(root, "node");
+  return {text, read_secret_file(find_keys_path(root))};
+}
+
+NodeConfig parse_node_config(const NodeConfigText& text, const fs::path& path) {
+  const TomlTable root = TomlTable::parse_text(text.node, path);
   NodeConfig config{.id = read_node_id(root, "node")};
-  const TomlTable keys = parse_secret_file(root.find_path("keys_file").value_or(path.parent_path() / "keys.toml"));
+  const TomlTable keys = parse_secret_text(text.keys, find_keys_path(root));
   const Role role = config.id.role;
   if (role == Role::kCamera || role == Role::kArchive) {
     config.data_directory = root.require("data_directory", root.find_path("data_directory"));
   }
+  if (role == Role::kRelay) config.data_directory = root.find_path("data_directory").value_or("");
   config.is_viewer_gateway = role == Role::kGateway && root.has_key("viewer_gateway");
   if (config.is_viewer_gateway) {
     if (root.has_key("radio")) root.throw_error("radio", "conflicts with [viewer_gateway], which has no radio");
@@ -361,6 +390,8 @@ NodeConfig load_node_config(const fs::path& path) {
   }
   if (config.has_radio()) read_radio(root, keys, config);
   if (!is_wired(role) && keys.has_key("management_key")) config.management_key = read_key(keys, "management_key");
+  if (!is_wired(role) && keys.has_key("signing_public_key"))
+    config.signing_public_key = read_key(keys, "signing_public_key");
   if (is_wired(role)) read_wired(root, keys, config);
   if (role == Role::kCamera) read_camera(root, keys, config);
   if (role == Role::kGateway) read_gateway(root, keys, config);

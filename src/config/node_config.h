@@ -6,6 +6,7 @@
 #include "archive/archive_node.h"
 #include "camera/camera.h"
 #include "config/http_config.h"
+#include "management/node_config_text.h"
 #include "media/synthetic_source.h"
 #include "runtime/socket_address.h"
 #include "runtime/toml_table.h"
@@ -57,7 +58,9 @@ struct NodeConfig {
   bool is_viewer_gateway = false;
   // Relays and cameras. Empty for an unmanaged node.
   std::optional<Key> management_key;
-  // Cameras and archive nodes.
+  // With it and a data directory, they take their files and programs from the gateways.
+  std::optional<Key> signing_public_key;
+  // Optional for relays and gateways.
   std::filesystem::path data_directory;
   // Gateways and archive nodes.
   WiredConfig wired;
@@ -72,6 +75,8 @@ struct NodeConfig {
   // Every management_key is derived from it.
   std::optional<Key> management_secret;
   HttpConfig http;
+  // Holds the sites of http.directory in place of node.toml, unless it is empty.
+  std::filesystem::path sites_file;
   // Archive nodes. The loader derives archive_count, index_path and placement.
   ArchiveConfig archive;
 
@@ -85,17 +90,21 @@ inline constexpr std::string_view kArchiveIndexFileName = "index.sqlite";
 
 // Reads the file and the keys file that it names. Throws ConfigError, which names the file, line and key.
 NodeConfig load_node_config(const std::filesystem::path& path);
-
-// The contents of node.toml and keys.toml.
-struct NodeConfigText {
-  std::string node;
-  std::string keys;
-};
+// Its two steps. `path` names node.toml in errors, and is the base of its relative paths.
+NodeConfigText read_node_config_text(const std::filesystem::path& path);
+NodeConfig parse_node_config(const NodeConfigText& text, const std::filesystem::path& path);
 
 NodeConfigText format_node_config(const NodeConfig& config);
+// The content of NodeConfig::sites_file.
+std::string format_sites(const HttpDirectory& directory);
+// For the end of the keys of a configuration that has no camera_keys.
+std::string format_camera_keys(const std::map<CameraId, Key>& camera_keys);
 
 // Returns the changed keys that take effect only on a restart, such as "video.source". Invalid TOML gives "node".
 std::vector<std::string> list_restart_keys(const NodeConfigText& before, const NodeConfigText& after);
+
+// The same without the mesh key. A node can reload any such key, though its neighbors may then refuse its frames.
+std::vector<std::string> list_unreloadable_keys(const NodeConfigText& before, const NodeConfigText& after);
 
 // Whether a key, password or account of `before` is changed or absent in `after`.
 bool has_revocation(const NodeConfigText& before, const NodeConfigText& after);

@@ -95,7 +95,7 @@ void append_table(toml::table& parent, std::string_view key, toml::table table) 
   parent.emplace<toml::array>(key).first->second.as_array()->push_back(std::move(table));
 }
 
-void add_http_directory(const HttpDirectory& directory, ConfigFiles& files) {
+void add_accounts(const HttpDirectory& directory, ConfigFiles& files) {
   for (const ApiToken& token : directory.tokens) {
     append_table(files.keys, "token", make_account_table(token.name, token.role, "token_hash", token.token_hash));
   }
@@ -105,10 +105,6 @@ void add_http_directory(const HttpDirectory& directory, ConfigFiles& files) {
   for (const auto& [url, secret, includes_unconfirmed] : directory.webhooks)
     append_table(files.keys, "webhook",
                  toml::table{{"url", url}, {"secret", secret}, {"unconfirmed", includes_unconfirmed}});
-  for (const MapSite& site : directory.sites) append_table(files.root, "site", make_map_site_table(site));
-  toml::table site_ids;
-  for (const auto& [id, site_id] : directory.site_ids) site_ids.insert(to_string(id), site_id);
-  files.root.insert("site_ids", std::move(site_ids));
 }
 
 void add_gateway(const NodeConfig& config, ConfigFiles& files) {
@@ -130,13 +126,8 @@ void add_gateway(const NodeConfig& config, ConfigFiles& files) {
     table.insert("uplink_mbit_s", static_cast<double>(rate) / 1e6);
   }
   files.root.insert("http", std::move(table));
-  add_http_directory(http.directory, files);
-
-  toml::table camera_keys;
-  for (const auto& [camera, key] : config.camera_keys) {
-    camera_keys.insert(to_string(NodeId{Role::kCamera, camera}), format_key(key));
-  }
-  files.keys.insert("camera_keys", std::move(camera_keys));
+  add_accounts(http.directory, files);
+  if (!config.sites_file.empty()) files.root.insert("sites_file", config.sites_file.string());
 }
 
 void add_archive(const ArchiveConfig& archive, ConfigFiles& files) {
@@ -159,8 +150,8 @@ std::string format_value(toml::node_view<const toml::node> value) {
 void collect_changed_keys(const toml::table& before, const toml::table& after, const std::string& prefix,
                           std::set<std::string>& names) {
   static const std::set<std::string> kReloadedKeys{
-      "accepted_mesh_key", "radio.neighbors",  "camera_keys", "token", "user", "webhook", "site",
-      "site_ids",          "http.gateway_urls"};
+      "accepted_mesh_key", "radio.neighbors", "camera_keys",      "token", "user", "webhook", "site",
+      "site_ids",          "sites_file",      "http.gateway_urls"};
   for (const toml::table* table : {&before, &after}) {
     for (const auto& [key, value] : *table) {
       const std::string name = prefix + std::string(key.str());
@@ -220,11 +211,10 @@ NodeConfigText format_node_config(const NodeConfig& config) {
   ConfigFiles files;
   files.root.insert("node", to_string(config.id));
   const Role role = config.id.role;
-  if (role != Role::kRelay && !config.data_directory.empty()) {
-    files.root.insert("data_directory", config.data_directory.string());
-  }
+  if (!config.data_directory.empty()) files.root.insert("data_directory", config.data_directory.string());
   if (config.has_radio()) add_radio(config, files);
   if (config.management_key) files.keys.insert("management_key", format_key(*config.management_key));
+  if (config.signing_public_key) files.keys.insert("signing_public_key", format_key(*config.signing_public_key));
   if (config.management_secret) files.keys.insert("management_secret", format_key(*config.management_secret));
   if (const Position position = config.mesh.position; config.is_viewer_gateway)
     files.root.insert("viewer_gateway", toml::table{{"position_m", toml::array{position.x_m, position.y_m}}});
@@ -232,7 +222,24 @@ NodeConfigText format_node_config(const NodeConfig& config) {
   if (role == Role::kCamera) add_camera(config, files);
   if (role == Role::kGateway) add_gateway(config, files);
   if (role == Role::kArchive) add_archive(config.archive, files);
-  return {format_table(files.root), format_table(files.keys)};
+  return {format_table(files.root) + format_sites(config.http.directory),
+          format_table(files.keys) + format_camera_keys(config.camera_keys)};
+}
+
+std::string format_sites(const HttpDirectory& directory) {
+  if (directory.sites.empty() && directory.site_ids.empty()) return "";
+  toml::table root;
+  for (const MapSite& site : directory.sites) append_table(root, "site", make_map_site_table(site));
+  toml::table site_ids;
+  for (const auto& [id, site_id] : directory.site_ids) site_ids.insert(to_string(id), site_id);
+  root.insert("site_ids", std::move(site_ids));
+  return format_table(root);
+}
+
+std::string format_camera_keys(const std::map<CameraId, Key>& camera_keys) {
+  toml::table table;
+  for (const auto& [camera, key] : camera_keys) table.insert(to_string(NodeId{Role::kCamera, camera}), format_key(key));
+  return table.empty() ? "" : format_table(toml::table{{"camera_keys", std::move(table)}});
 }
 
 std::vector<std::string> list_restart_keys(const NodeConfigText& before, const NodeConfigText& after) {
@@ -247,6 +254,12 @@ std::vector<std::string> list_restart_keys(const NodeConfigText& before, const N
     names.insert("node");
   }
   return {names.begin(), names.end()};
+}
+
+std::vector<std::string> list_unreloadable_keys(const NodeConfigText& before, const NodeConfigText& after) {
+  std::vector<std::string> keys = list_restart_keys(before, after);
+  std::erase(keys, "mesh_key");
+  return keys;
 }
 
 bool has_revocation(const NodeConfigText& before, const NodeConfigText& after) try {

@@ -7,7 +7,8 @@
 #include "gateway/null_receiver.h"
 #include "gateway/peer_router.h"
 #include "gateway/radio/camera_session.h"
-#include "management/channel_client.h"
+#include "management/fleet_controller.h"
+#include "management/gateway_extension.h"
 
 namespace ridgeline {
 namespace {
@@ -25,6 +26,11 @@ NodeContext replace_network(NodeContext context, WiredNetwork& network) {
   return context;
 }
 
+MeshConfig add_extension(MeshConfig config, MeshExtension& extension) {
+  config.extension = &extension;
+  return config;
+}
+
 NodeContext replace_wall_clock(NodeContext context, const WallClock& clock) {
   context.wall_clock = &clock;
   return context;
@@ -40,7 +46,9 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       : router(context, config.gateway_count, *this),
         clock(*context.wall_clock, config.gateway_count + config.archive_count - config.retired_nodes.size(),
               config.gateway_count - std::ranges::count(config.retired_nodes, Role::kGateway, &NodeId::role)),
-        receiver(config.has_radio ? make_receiver(replace_wall_clock(context, clock), config.mesh, *this)
+        mesh_extension(context.id, context.radio),
+        receiver(config.has_radio ? make_receiver(replace_wall_clock(context, clock),
+                                                  add_extension(config.mesh, mesh_extension), *this)
                                   : std::make_unique<NullReceiver>()),
         archive(make_archive_client(replace_network(context, router),
                                     {.archive_count = config.archive_count, .placement = config.placement}, *this)),
@@ -61,6 +69,10 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                          [this](GatewayId peer, Message message) {
                            router.send({Role::kGateway, peer}, std::move(message));
                          }}),
+        fleet(context.id.index, control_channel,
+              [this](GatewayId peer, Message message) {
+                router.send({Role::kGateway, peer}, std::move(message));
+              }),
         context_(context),
         placement_(config.archive_count, config.placement),
         gateway_count_(config.gateway_count) {}
@@ -89,7 +101,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     budget.refill_tokens(now);
     if (budget.is_limiting()) connections.flush_queues(now);
     connections.send_acks(now);
-    const MonotonicTime command_deadline = std::min(steering.poll(now), control_channel.poll(now));
+    const MonotonicTime command_deadline = std::min({steering.poll(now), fleet.poll(now), control_channel.poll(now)});
     const MonotonicTime receiver_deadline = receiver->poll(now);
     if (directory.has_new_camera()) connections.send_peer_heartbeats(now, /*is_urgent=*/true);
     // The receiver may store blocks, so the archive client comes after it.
@@ -118,6 +130,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
 
   PeerRouter router;
   MajorityClock clock;
+  GatewayExtension mesh_extension;
   std::unique_ptr<CameraReceiver> receiver;
   std::unique_ptr<ArchiveClient> archive;
   PeerMonitor monitor;
@@ -128,6 +141,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   ConnectionTable connections;
   SteeringRouter steering;
   ChannelClient control_channel;
+  FleetController fleet;
   std::set<CameraId> cameras;
   // As the receiver was last told. Empty if it must be told again.
   std::optional<std::set<archive::ArchiveId>> writable_archives;
@@ -157,6 +171,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       return;
     if (monitor.is_peer(node) && steering.handle_peer_message(now, node.index, message)) return;
     if (monitor.is_peer(node) && control_channel.handle_peer_message(now, node.index, message)) return;
+    if (monitor.is_peer(node) && fleet.handle_peer_message(now, node.index, message)) return;
     if (monitor.is_peer(node) && archive->handle_forwarding_message(now, message)) return;
     if (node.role != Role::kArchive) return connections.handle_message(now, node, message);
     monitor.record_input(now, node);
@@ -370,6 +385,13 @@ void Gateway::set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& 
     implementation_->hub.update_watched(now, camera);
   }
 }
+
+void Gateway::set_desired_state(MonotonicTime now, const DesiredState& state) {
+  implementation_->mesh_extension.set_desired_state(state);
+  implementation_->fleet.set_desired_state(now, state);
+}
+
+FleetProgress Gateway::get_fleet_progress(MonotonicTime now) const { return implementation_->fleet.get_progress(now); }
 
 bool Gateway::set_pinned(MonotonicTime now, CameraId camera, bool is_pinned) {
   if (!implementation_->cameras.contains(camera)) return false;

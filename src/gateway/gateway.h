@@ -13,6 +13,8 @@
 namespace ridgeline {
 
 class ChannelClient;
+struct DesiredState;
+struct FleetProgress;
 
 struct GatewayConfig {
   MeshConfig mesh;
@@ -62,6 +64,8 @@ class Gateway final : public Node {
 
   // Replaces the set of accepted cameras. Streams whose key is unchanged are not interrupted.
   void set_camera_keys(MonotonicTime now, const std::map<CameraId, Key>& camera_keys);
+  // What the relays and camera nodes are to run.
+  void set_desired_state(MonotonicTime now, const DesiredState& state);
   // A pinned camera counts as watched, on every gateway. Returns false if `camera` is unknown.
   bool set_pinned(MonotonicTime now, CameraId camera, bool is_pinned);
   // For dispatchers that watch `camera` through another viewer's subscription. `count` is negative when they leave.
@@ -93,6 +97,7 @@ class Gateway final : public Node {
   // The latest report of each relay to any gateway, sorted by relay.
   [[nodiscard]] std::vector<RelaySnapshot> get_relays(MonotonicTime now) const;
   [[nodiscard]] HealthSnapshot get_health(MonotonicTime now) const;
+  [[nodiscard]] FleetProgress get_fleet_progress(MonotonicTime now) const;
   // The time by which footage is dated. Empty until a majority of the wired nodes has agreed on it.
   [[nodiscard]] std::optional<UtcTime> find_confirmed_utc(MonotonicTime now) const;
 

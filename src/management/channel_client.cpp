@@ -27,11 +27,12 @@ void ChannelClient::start_call(MonotonicTime now, NodeId node, Bytes request, Re
   if (!management_secret_) return result_handler({CallOutcome::kNotConfigured});
   Call& call = calls_[++call_count_] = {node, std::move(request), std::move(result_handler), now + kCallTimeout};
   call.is_uploaded.resize(count_segments(call.request.size()));
+  deadline_ = now;
 }
 
 void ChannelClient::handle_node_packet(MonotonicTime now, NodeId node, ByteView payload) {
   const std::optional<GatewayId> caller = peek_calling_gateway(payload);
-  if (caller == self_) return handle_reply(now, self_, node, payload);
+  if (caller == self_ || caller == kNoCallingGateway) return handle_reply(now, self_, node, payload);
   if (!caller || *caller >= gateway_count_) return;
   transport_.send_to_peer(*caller, encode_forwarded_packet({false, node, {payload.begin(), payload.end()}}));
 }
@@ -47,7 +48,23 @@ bool ChannelClient::handle_peer_message(MonotonicTime now, GatewayId peer, const
   return true;
 }
 
+void ChannelClient::handle_notification(MonotonicTime now, GatewayId radio_gateway, NodeId node, ByteView payload) {
+  if (!management_secret_ || !is_notification(derive_management_key(*management_secret_, node), payload)) return;
+  if (notification_handler_) notification_handler_(node);
+  // A call that has waited for the node has a path now.
+  for (auto& [call_id, call] : calls_) {
+    if (call.node != node || call.validity) continue;
+    call.send_times.clear();
+    deadline_ = std::min(deadline_, send_due_packets(now, call_id, call));
+  }
+  for (GatewayId peer = 0; radio_gateway == self_ && peer < gateway_count_; ++peer) {
+    if (peer != self_)
+      transport_.send_to_peer(peer, encode_forwarded_packet({false, node, {payload.begin(), payload.end()}}));
+  }
+}
+
 void ChannelClient::handle_reply(MonotonicTime now, GatewayId radio_gateway, NodeId node, ByteView payload) {
+  if (peek_calling_gateway(payload) == kNoCallingGateway) return handle_notification(now, radio_gateway, node, payload);
   if (calls_.empty()) return;
   const auto reply = open_reply(derive_management_key(*management_secret_, node), boot_id_, payload);
   if (!reply) return;
@@ -76,21 +93,22 @@ void ChannelClient::handle_reply(MonotonicTime now, GatewayId radio_gateway, Nod
   if (had_validity && list_window_indexes(call) == previous_window) return;
   call.round_trip_time = now - header.send_time;
   call.radio_gateway = radio_gateway;
-  send_due_packets(now, header.call_id, call);
+  deadline_ = std::min(deadline_, send_due_packets(now, header.call_id, call));
 }
 
 MonotonicTime ChannelClient::poll(MonotonicTime now) {
-  MonotonicTime deadline = kNever;
+  if (now < deadline_) return calls_.empty() ? kNever : deadline_;
+  deadline_ = kNever;
   for (auto next = calls_.begin(); next != calls_.end();) {
     const auto entry = next++;
     Call& call = entry->second;
     if (now >= call.deadline) {
       finish_call(entry, {call.validity ? CallOutcome::kTimedOut : CallOutcome::kUnreachable});
     } else {
-      deadline = std::min({deadline, call.deadline, send_due_packets(now, entry->first, call)});
+      deadline_ = std::min({deadline_, call.deadline, send_due_packets(now, entry->first, call)});
     }
   }
-  return deadline;
+  return deadline_;
 }
 
 std::vector<std::uint32_t> ChannelClient::list_window_indexes(const Call& call) {

@@ -38,6 +38,11 @@ class ChannelClient {
   ChannelClient(GatewayId self, BootId boot_id, std::uint32_t gateway_count,
                 const std::optional<Key>& management_secret, Transport transport);
 
+  // `handler` learns of the nodes that ask any gateway for a call.
+  void set_notification_handler(std::function<void(NodeId node)> handler) {
+    notification_handler_ = std::move(handler);
+  }
+
   // Calls `result_handler` once, within kCallTimeout. `request` has at most kMaxCallMessageBytes. poll() must follow.
   void start_call(MonotonicTime now, NodeId node, Bytes request, ResultHandler result_handler);
   // `payload` has arrived by radio, and has not been verified. Sends what it makes due.
@@ -66,6 +71,7 @@ class ChannelClient {
   using Calls = std::map<std::uint64_t, Call>;
 
   void handle_reply(MonotonicTime now, GatewayId radio_gateway, NodeId node, ByteView payload);
+  void handle_notification(MonotonicTime now, GatewayId radio_gateway, NodeId node, ByteView payload);
   static std::vector<std::uint32_t> list_window_indexes(const Call& call);
   // Returns the time of the next retransmission.
   MonotonicTime send_due_packets(MonotonicTime now, std::uint64_t call_id, Call& call);
@@ -80,6 +86,9 @@ class ChannelClient {
   std::uint64_t call_count_ = 0;
   std::uint64_t seal_counter_ = 0;
   Calls calls_;
+  // No call has work before this.
+  MonotonicTime deadline_ = kNever;
+  std::function<void(NodeId node)> notification_handler_;
 };
 
 }  // namespace ridgeline

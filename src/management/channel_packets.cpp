@@ -11,17 +11,10 @@ namespace {
 constexpr MessageFormat kChannelFormat{.version = 1};
 constexpr MessageFormat kForwardingFormat{.version = 1, .first_type = 184};
 
-enum class Direction : std::uint8_t { kRequest, kReply };
-
 Key derive_subkey(const Key& key, std::uint64_t subkey_id, const char* context) {
   Key subkey;
   crypto_kdf_derive_from_key(subkey.data(), subkey.size(), subkey_id, context, key.data());
   return subkey;
-}
-
-SealScope make_scope(const Key& key, Direction direction, BootId receiver_boot_id = {}) {
-  return {.camera_key = derive_subkey(key, static_cast<std::uint64_t>(direction), "rl-chann"),
-          .receiver_boot_id = receiver_boot_id};
 }
 
 template <typename Variant>
@@ -65,16 +58,21 @@ Key derive_management_key(const Key& management_secret, NodeId node) {
   return derive_subkey(management_secret, pack_radio_node_id(node), "rl-manag");
 }
 
+SealScope make_management_scope(const Key& key, ManagementPurpose purpose, BootId receiver_boot_id) {
+  return {.camera_key = derive_subkey(key, static_cast<std::uint64_t>(purpose), "rl-chann"),
+          .receiver_boot_id = receiver_boot_id};
+}
+
 std::optional<GatewayId> peek_calling_gateway(ByteView payload) {
   return payload.empty() ? std::nullopt : std::optional<GatewayId>(payload.front());
 }
 
 Bytes seal_request(const Key& key, GatewayId gateway, SealNonce nonce, const ChannelRequest& request) {
-  return seal_packet(make_scope(key, Direction::kRequest), gateway, nonce, request);
+  return seal_packet(make_management_scope(key, ManagementPurpose::kRequest), gateway, nonce, request);
 }
 
 std::optional<OpenedRequest> open_request(const Key& key, ByteView payload) {
-  const auto opened = open_packet(make_scope(key, Direction::kRequest), payload);
+  const auto opened = open_packet(make_management_scope(key, ManagementPurpose::kRequest), payload);
   const auto request = opened ? parse_message<ChannelRequest>(kChannelFormat, {opened->plaintext}) : std::nullopt;
   if (!request) return std::nullopt;
   return OpenedRequest{opened->nonce.sender_boot_id, *request};
@@ -82,12 +80,22 @@ std::optional<OpenedRequest> open_request(const Key& key, ByteView payload) {
 
 Bytes seal_reply(const Key& key, GatewayId gateway, BootId gateway_boot_id, SealNonce nonce,
                  const ChannelReply& reply) {
-  return seal_packet(make_scope(key, Direction::kReply, gateway_boot_id), gateway, nonce, reply);
+  return seal_packet(make_management_scope(key, ManagementPurpose::kReply, gateway_boot_id), gateway, nonce, reply);
 }
 
 std::optional<ChannelReply> open_reply(const Key& key, BootId gateway_boot_id, ByteView payload) {
-  const auto opened = open_packet(make_scope(key, Direction::kReply, gateway_boot_id), payload);
+  const auto opened = open_packet(make_management_scope(key, ManagementPurpose::kReply, gateway_boot_id), payload);
   return opened ? parse_message<ChannelReply>(kChannelFormat, {opened->plaintext}) : std::nullopt;
+}
+
+Bytes seal_notification(const Key& key, SealNonce nonce) {
+  Bytes payload = seal_message(make_management_scope(key, ManagementPurpose::kNotification), nonce, {});
+  payload.insert(payload.begin(), kNoCallingGateway);
+  return payload;
+}
+
+bool is_notification(const Key& key, ByteView payload) {
+  return open_packet(make_management_scope(key, ManagementPurpose::kNotification), payload).has_value();
 }
 
 Message encode_forwarded_packet(const ForwardedPacket& packet) {

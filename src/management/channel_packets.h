@@ -92,6 +92,10 @@ using ChannelReply = std::variant<HelloReply, UploadAck, DownloadReply>;
 // The key of one node. It reveals neither `management_secret` nor another node's key.
 Key derive_management_key(const Key& management_secret, NodeId node);
 
+// Each has a subkey of a node's management key.
+enum class ManagementPurpose : std::uint8_t { kRequest, kReply, kNotification, kTicket };
+SealScope make_management_scope(const Key& key, ManagementPurpose purpose, BootId receiver_boot_id = {});
+
 // A packet's payload is the index of the calling gateway, which is not authenticated, and a sealed message.
 std::optional<GatewayId> peek_calling_gateway(ByteView payload);
 
@@ -104,6 +108,12 @@ Bytes seal_request(const Key& key, GatewayId gateway, SealNonce nonce, const Cha
 std::optional<OpenedRequest> open_request(const Key& key, ByteView payload);
 Bytes seal_reply(const Key& key, GatewayId gateway, BootId gateway_boot_id, SealNonce nonce, const ChannelReply& reply);
 std::optional<ChannelReply> open_reply(const Key& key, BootId gateway_boot_id, ByteView payload);
+
+// In place of the calling gateway, in a packet that a node sends unasked. Any such packet renews the paths to the node.
+inline constexpr GatewayId kNoCallingGateway = kMaxGatewayIndex + 1;
+// A notification asks for a call. It carries no state, since it can be replayed.
+Bytes seal_notification(const Key& key, SealNonce nonce);
+bool is_notification(const Key& key, ByteView payload);
 
 // A sealed packet between the calling gateway and one that has a radio path to `node`.
 struct ForwardedPacket {

@@ -12,6 +12,10 @@ OperationResponse run_request(ManagedNode& node, MonotonicTime /*now*/, const Re
   return RestartResponse{};
 }
 
+OperationResponse run_request(ManagedNode& node, MonotonicTime now, const SyncRequest& request) {
+  return node.sync_state(now, request);
+}
+
 }  // namespace
 
 Bytes run_operation(ManagedNode& node, MonotonicTime now, ByteView request) {

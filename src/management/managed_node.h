@@ -12,6 +12,7 @@ class ManagedNode {
   [[nodiscard]] virtual LogResponse read_log(MonotonicTime now) const = 0;
   // The node restarts after its next poll, unless this returns an error.
   virtual std::optional<OperationError> request_restart(const RestartRequest& request) = 0;
+  virtual OperationResponse sync_state(MonotonicTime now, const SyncRequest& request) = 0;
 };
 
 // Runs an encoded OperationRequest, and returns the encoded OperationResponse.

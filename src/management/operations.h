@@ -9,6 +9,8 @@
 
 #include "core/bytes.h"
 #include "core/units.h"
+#include "management/rejoin.h"
+#include "management/signing.h"
 
 namespace ridgeline {
 
@@ -19,7 +21,29 @@ struct RestartRequest {
   std::string operator_name;
 };
 
-using OperationRequest = std::variant<ReadLogRequest, RestartRequest>;
+// Moves a node toward its desired state, and returns its NodeStatus. Repeating it has no further effect. Each serial
+// names the files or the release that the step is for, and 0 omits that step.
+struct SyncRequest {
+  Duration revert_timeout{};
+  // Nodes are restarting, so the node must renew the paths to it often.
+  bool is_rolling_out = false;
+  // A NodeFiles. The node tries them at once if that needs no restart, and otherwise stages them.
+  std::optional<SignedBytes> files;
+  std::vector<NeighborTicket> tickets;
+  // A ReleaseManifest. The node fetches the image from its neighbors, and then stages it.
+  std::optional<SignedBytes> manifest;
+  // Restarts the node into what it has staged.
+  std::uint64_t activated_files_serial = 0;
+  std::uint64_t activated_release_serial = 0;
+  // Ends a trial, if the node has run for that soak since its start.
+  std::uint64_t confirmed_files_serial = 0;
+  std::uint64_t confirmed_release_serial = 0;
+  Duration files_soak{};
+  Duration release_soak{};
+  std::uint64_t reverted_release_serial = 0;
+};
+
+using OperationRequest = std::variant<ReadLogRequest, RestartRequest, SyncRequest>;
 
 // The operation had no effect.
 struct OperationError {
@@ -42,7 +66,32 @@ struct LogResponse {
 
 struct RestartResponse {};
 
-using OperationResponse = std::variant<OperationError, LogResponse, RestartResponse>;
+// Of a node's files, or of its program. A serial of 0 means none.
+struct SlotStatus {
+  // 0 for what is installed on the host.
+  std::uint64_t running_serial = 0;
+  bool is_on_trial = false;
+  // Ready for a restart.
+  std::uint64_t staged_serial = 0;
+  std::uint64_t reverted_serial = 0;
+  std::string revert_reason;
+  // Why the node has refused this request's step, if it has.
+  std::string refusal;
+};
+
+struct NodeStatus {
+  Duration uptime{};
+  bool is_restarting = false;
+  SlotStatus files;
+  std::uint64_t files_digest = 0;
+  SlotStatus release;
+  // The release that the node fetches or passes on.
+  std::uint64_t image_serial = 0;
+  // That release has a program for the node's role and processor.
+  bool has_program = false;
+};
+
+using OperationResponse = std::variant<OperationError, LogResponse, RestartResponse, NodeStatus>;
 
 Bytes encode_operation_request(const OperationRequest& request);
 std::optional<OperationRequest> parse_operation_request(ByteView bytes);

@@ -19,7 +19,7 @@ class MeshNode::ExtensionPort final : public MeshPort {
       if (neighbor->id.role == Role::kCamera || !neighbor->sender.is_up()) continue;
       const RouteAdvertisement* const offer = route ? neighbor->find_usable_route(route->gateway) : nullptr;
       summaries.push_back({neighbor->id, neighbor->sender.get_estimate(now).reception_rate,
-                           offer != nullptr && offer->distance_m < route->distance_m});
+                           offer != nullptr && offer->distance_m < route->distance_m, neighbor->sender.get_timeout()});
     }
     return summaries;
   }
@@ -52,7 +52,11 @@ class MeshNode::ExtensionPort final : public MeshPort {
     if (!std::exchange(node_.is_draining_, true)) node_.beacon_scheduler_.trigger(now);
   }
 
-  void replace_mesh_keys(const MeshKeys& keys) override { node_.set_mesh_keys(keys); }
+  void replace_mesh_keys(MonotonicTime now, const MeshKeys& keys) override {
+    node_.set_mesh_keys(keys);
+    // Its neighbors may hear it only now.
+    if (!has_route()) node_.beacon_scheduler_.trigger(now);
+  }
 
  private:
   MeshNode& node_;

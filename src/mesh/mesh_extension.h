@@ -18,6 +18,8 @@ struct NeighborSummary {
   NodeId id;
   double reception_rate = 0;
   bool is_nearer_to_gateway = false;
+  // How long after a frame its ack is overdue.
+  Duration ack_timeout{};
 };
 
 // Valid during MeshExtension::poll().
@@ -37,7 +39,7 @@ class MeshPort {
   virtual void send_to_gateway(MonotonicTime now, ByteView payload) = 0;
   // Until the node restarts, its neighbors route through it only if they have no other way.
   virtual void start_draining(MonotonicTime now) = 0;
-  virtual void replace_mesh_keys(const MeshKeys& keys) = 0;
+  virtual void replace_mesh_keys(MonotonicTime now, const MeshKeys& keys) = 0;
 };
 
 // Runs on the thread of its node's radio.

@@ -16,6 +16,13 @@ struct NetworkMap {
   AddressBook radio;
   AddressBook wired;
   std::map<NodeId, GatewayEndpoint> gateways;
+
+  [[nodiscard]] std::vector<NodeId> list_gateways() const {
+    std::vector<NodeId> ids;
+    ids.reserve(gateways.size());
+    for (const auto& [id, gateway] : gateways) ids.push_back(id);
+    return ids;
+  }
 };
 
 // Requires the sites' permanent IDs. Throws ConfigError for an address that is invalid, missing or used twice.

@@ -1,4 +1,4 @@
-// OUTPUT/pending holds a file for each node whose action the operator has not confirmed by deleting that file.
+// OUTPUT/pending holds a file for each node whose action the operator or `apply` has not confirmed by deleting it.
 #pragma once
 
 #include "planning/provision.h"
@@ -16,8 +16,8 @@ struct PendingAction {
   bool may_be_installed = false;
 };
 
-// The apply loop of docs/deployment.md deletes a file only if it is still the one that it opened. So every change
-// replaces the file, and the loop opens and deletes files under the directory's lock.
+// deliver_over_ssh() deletes a file only if it is still the one that it opened. So every change replaces the file, and
+// it opens and deletes files under the directory's lock.
 class PendingActions {
  public:
   // Holds that lock until it is destroyed.
@@ -29,6 +29,11 @@ class PendingActions {
   [[nodiscard]] bool contains(NodeId id) const { return std::filesystem::exists(directory_ / make_directory_name(id)); }
   // Throws ConfigError for a damaged file.
   [[nodiscard]] NodeAction read_action(NodeId id) const;
+  [[nodiscard]] std::pair<PendingAction, std::string> read_action_and_host(NodeId id) const;
+  // Sorted by the roles' names, and then by index.
+  [[nodiscard]] std::vector<NodeId> list_nodes() const;
+  // Notes that the node may run on `host` from now on. Returns false if it has no action.
+  [[nodiscard]] bool record_start(NodeId id, const std::string& host) const;
   void remove_node(NodeId id) const { std::filesystem::remove(directory_ / make_directory_name(id)); }
 
  private:

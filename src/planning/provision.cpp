@@ -3,154 +3,28 @@
 #include <algorithm>
 
 #include "config/config_fields.h"
-#include "management/channel_packets.h"
 #include "planning/archive_placement.h"
 #include "planning/client_files.h"
 #include "planning/disk_retirement.h"
+#include "planning/fleet_files.h"
 #include "planning/gateway_certificates.h"
 #include "planning/generated_file.h"
+#include "planning/node_writer.h"
 #include "planning/pending_actions.h"
 #include "planning/plan_terrain.h"
 #include "planning/registry_recovery.h"
 #include "planning/report_text.h"
 #include "planning/settings_record.h"
 #include "runtime/directory_lock.h"
-#include "sites/projection.h"
 
 namespace ridgeline {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr double kSyntheticSubstreamRatio = 0.1;
-constexpr const char* kGeneratedNotice = "# Written by `ridgeline provision`, which overwrites changes.\n";
-
-DataRate convert_megabits(double rate_mbit_s) { return {std::llround(rate_mbit_s * 1e6)}; }
-
-PendingAction compare_configs(const NodeConfigText& before, const NodeConfigText& after, bool is_registered) {
-  if (before.node == after.node && before.keys == after.keys) return {};
-  if (before.node.empty() || before.keys.empty()) {
-    // A registered node whose files are lost may run with any keys.
-    return is_registered ? PendingAction{NodeAction::kRestart, NodeAction::kRestart}
-                         : PendingAction{NodeAction::kInstall};
-  }
-  const NodeAction action = list_restart_keys(before, after).empty() ? NodeAction::kReload : NodeAction::kRestart;
-  return {action, has_revocation(before, after) ? action : NodeAction::kNone};
-}
-
-// Returns the host of the node's files in `directory`, or "" if they do not tell it.
-std::string read_host(NodeId id, const fs::path& directory) try {
-  const TomlTable table =
-      TomlTable::parse_file(directory / "node.toml").get_table(is_wired(id.role) ? "wired" : "radio");
-  return table.require("listen", SocketAddress::parse(table.find_string("listen").value_or(""))).format_host();
-} catch (const ConfigError&) {
-  return "";
-}
-
-class NodeWriter {
- public:
-  NodeWriter(const Plan& plan, const Registry& registry, const NetworkMap& network, HttpDirectory accounts)
-      : plan_(plan), registry_(registry), network_(network), http_directory_(std::move(accounts)) {
-    for (const auto& [id, entry] : registry.entries) {
-      if (entry.camera_key) camera_keys_[id.index] = *entry.camera_key;
-      // The API serves a removed camera's footage for as long as it has a site.
-      const bool has_site = id.role == Role::kCamera || (has_radio(id.role) && !entry.is_removed);
-      if (has_site) http_directory_.sites.push_back(entry.site);
-      if (has_site || !entry.is_removed) http_directory_.site_ids[id] = entry.label;
-    }
-    for (const auto& [id, gateway] : network.gateways) http_directory_.gateway_urls.push_back(gateway.url);
-  }
-
-  // Calls `record_change` before it writes, so that an interrupted run loses no action.
-  void write_node(const PlannedSite& site, const fs::path& directory, bool is_registered,
-                  const std::function<void(const PendingAction&)>& record_change) const {
-    NodeConfigText text = format_node_config(make_config(site));
-    text.node.insert(0, kGeneratedNotice);
-    const NodeConfigText previous{read_generated_file(directory / "node.toml"),
-                                  read_generated_file(directory / "keys.toml")};
-    PendingAction change = compare_configs(previous, text, is_registered);
-    if (change.action == NodeAction::kRestart) change.previous_host = read_host(site.id, directory);
-    record_change(change);
-    write_generated_file(directory / "keys.toml", text.keys, FileAccess::kOwner);
-    write_generated_file(directory / "node.toml", text.node, FileAccess::kAll);
-  }
-
- private:
-  [[nodiscard]] NodeConfig make_config(const PlannedSite& site) const {
-    const PlanSettings& settings = plan_.settings;
-    NodeConfig config{.id = site.id, .data_directory = settings.data_directory / make_directory_name(site.id)};
-    config.is_viewer_gateway = site.is_viewer_gateway;
-    if (site.has_radio()) add_radio(site, config);
-    if (!is_wired(site.id.role)) config.management_key = derive_management_key(*registry_.management_secret, site.id);
-    if (site.is_viewer_gateway) config.mesh.position = compute_position(site);
-    if (network_.wired.contains(site.id)) {
-      config.wired = {network_.wired.at(site.id), network_.wired, registry_.wired_key};
-      config.wired.peers.erase(site.id);
-      config.wired.placement = registry_.placement;
-      for (const auto& [id, entry] : registry_.entries) {
-        if (entry.is_removed && is_wired(id.role)) config.wired.retired.insert(id);
-      }
-    }
-    if (site.id.role == Role::kGateway) add_gateway(config);
-    if (site.id.role == Role::kArchive) {
-      config.archive = settings.archive;
-      config.archive.disks = list_site_disks(settings, site);
-    }
-    if (site.id.role == Role::kCamera) {
-      config.video = site.video;
-      config.steering = site.steering;
-      config.video.synthetic.bitrate = convert_megabits(site.bitrate_mbit_s);
-      if (site.video.substream_source == kSyntheticSourceName) {
-        config.video.substream_source.clear();
-        config.video.synthetic_substream_ratio = kSyntheticSubstreamRatio;
-      }
-      config.camera_key = camera_keys_.at(site.id.index);
-      config.spool_quota_bytes = settings.spool_quota_bytes;
-    }
-    return config;
-  }
-
-  [[nodiscard]] Position compute_position(const PlannedSite& site) const {
-    // Whole metres, so that another machine's rounding changes no file.
-    const auto [x_m, y_m] = project_position(registry_.origin, site.geographic_position);
-    return {std::floor(x_m + 0.5), std::floor(y_m + 0.5)};
-  }
-
-  void add_radio(const PlannedSite& site, NodeConfig& config) const {
-    config.mesh = {compute_position(site), registry_.mesh_key, plan_.settings.protocol};
-    config.mesh.accepted_mesh_key = registry_.find_accepted_mesh_key();
-    config.radio = {network_.radio.at(site.id)};
-    if (site.rate_mbit_s) config.mesh.max_rate = convert_megabits(*site.rate_mbit_s);
-    for (const std::uint32_t index : site.neighbors) {
-      const NodeId neighbor = plan_.sites[index].id;
-      config.radio.neighbors[neighbor] = network_.radio.at(neighbor);
-    }
-  }
-
-  void add_gateway(NodeConfig& config) const {
-    const SocketAddress& address = network_.gateways.at(config.id).listen_address;
-    HttpConfig& http = config.http = plan_.settings.http;
-    http.bind_address = address.format_host();
-    http.port = address.get_port();
-    if (http.tls_certificate_file.empty()) {
-      http.tls_certificate_file = kGatewayCertificateFile;
-      http.tls_private_key_file = kGatewayPrivateKeyFile;
-    }
-    http.directory = http_directory_;
-    config.camera_keys = camera_keys_;
-    config.management_secret = registry_.management_secret;
-  }
-
-  const Plan& plan_;
-  const Registry& registry_;
-  const NetworkMap& network_;
-  HttpDirectory http_directory_;
-  std::map<CameraId, Key> camera_keys_;
-};
-
 // Returns the node's host, or "" if its files do not tell it.
 std::string record_removal(NodeId id, const fs::path& directory, const PendingActions& pending_actions) {
-  std::string host = read_host(id, directory);
+  std::string host = read_node_host(id, directory);
   if (host.empty()) {
     pending_actions.remove_node(id);
   } else {
@@ -159,7 +33,7 @@ std::string record_removal(NodeId id, const fs::path& directory, const PendingAc
   return host;
 }
 
-// The loop of docs/deployment.md removes the node from its previous host, unless both addresses are one host's.
+// deliver_over_ssh() removes the node from its previous host, unless both addresses are one host's.
 void warn_of_moves(const Plan& plan, const std::map<NodeId, PendingAction>& actions,
                    std::vector<std::string>& warnings) {
   std::vector<std::string> moves;
@@ -196,11 +70,11 @@ void check_rotation_step(const Registry& registry, const Plan& plan, const fs::p
                   format_list(labels, 10)));
 }
 
-std::string describe_rotation(const Registry& registry) {
+std::string describe_rotation(int step) {
   return fmt::format(
       "the mesh key rotation is at step {} of 3, and the old key is still valid. Apply and confirm each action, then "
       "run provision with --rotate-mesh-key",
-      registry.next_mesh_key ? 1 : 2);
+      step);
 }
 
 std::vector<std::string> list_warnings(const Plan& plan) {
@@ -226,6 +100,14 @@ std::string_view to_string(NodeAction action) {
 
 std::string make_directory_name(NodeId id) { return fmt::format("{}-{}", to_string(id.role), id.index); }
 
+std::string read_node_host(NodeId id, const fs::path& directory) try {
+  const TomlTable table =
+      TomlTable::parse_file(directory / "node.toml").get_table(is_wired(id.role) ? "wired" : "radio");
+  return table.require("listen", SocketAddress::parse(table.find_string("listen").value_or(""))).format_host();
+} catch (const ConfigError&) {
+  return "";
+}
+
 ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, const RegistryChanges& changes) {
   const FileDescriptor lock = lock_directory(output_directory);
   const fs::path registry_path = output_directory / kRegistryFile;
@@ -238,11 +120,13 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   check_archive_steps_applied(previous_registry, registry, pending_actions);
   if (auto warning = check_disk_retirement(plan, nodes_directory, pending_actions))
     result.warnings.push_back(*std::move(warning));
-  if (changes.rotates_mesh_key) check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);
+  if (changes.rotates_mesh_key && !changes.is_applied_over_mesh)
+    check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);
   const NetworkMap network = build_network_map(plan);
   check_addresses(output_directory, previous_registry, plan, network);
   restore_files(output_directory, previous_registry, changes.replaces_all_keys, result.warnings);
-  const NodeWriter writer(plan, registry, network, prepare_accounts(output_directory));
+  NodeWriter writer(plan, registry, network, prepare_accounts(output_directory), output_directory);
+  update_fleet_serial(registry, plan, writer.get_radio_texts(), changes.is_applied_over_mesh);
   if (changes.replaces_all_keys) revoke_certificates(output_directory, network);
   record_settings(output_directory, plan.settings);
   record_addresses(output_directory, network);
@@ -275,10 +159,11 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
       record_change(site.id, {.action = NodeAction::kRestart, .may_be_installed = may_be_installed});
     // A pending file from the backup may name an earlier host.
     if (is_restored && pending_actions.contains(site.id)) record_change(site.id, {NodeAction::kReload});
-    writer.write_node(site, nodes_directory / make_directory_name(site.id), was_registered(site.id),
-                      std::bind_front(record_change, site.id));
   }
-  write_terrain_files(plan, nodes_directory, [&](NodeId id) { record_change(id, {NodeAction::kReload}); });
+  writer.write_nodes(was_registered, record_change);
+  const auto record_reload = [&](NodeId id) { record_change(id, {NodeAction::kReload}); };
+  write_terrain_files(plan, nodes_directory, record_reload);
+  write_fleet_files(output_directory, registry, plan, writer.get_radio_texts(), record_reload);
   // Before the gateways' copies are replaced, so that an interrupted run loses no action.
   const std::map<NodeId, std::string> removed_hosts = find_unapplied_removals(output_directory, previous_registry);
   for (const auto& [id, host] : removed_hosts) {
@@ -295,8 +180,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   write_client_files(output_directory, plan, network, certificates);
   registry.files = collect_files(output_directory, network);
   save_registry(registry_path, registry);
-  write_gateway_copies(output_directory, registry, network,
-                       [&](NodeId id) { record_change(id, {NodeAction::kReload}); });
+  write_gateway_copies(output_directory, registry, network, record_reload);
 
   if (!renewed_labels.empty() && !previous_registry.entries.empty()) {
     result.warnings.push_back(
@@ -305,7 +189,15 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
                     format_list(renewed_labels, 10)));
   }
   warn_of_moves(plan, actions, result.warnings);
-  if (registry.find_accepted_mesh_key()) result.warnings.push_back(describe_rotation(registry));
+  result.fleet_serial = registry.signing_key ? registry.fleet_serial : 0;
+  if (!registry.signing_key) {
+    result.warnings.emplace_back(
+        "the signing key is newer than the backup, so no change reaches a node through the mesh. Restore a newer "
+        "backup, or pass --new-keys and use SSH");
+  }
+  if (registry.find_accepted_mesh_key()) result.rotation_step = registry.next_mesh_key ? 1 : 2;
+  if (result.rotation_step > 0 && !changes.is_applied_over_mesh)
+    result.warnings.push_back(describe_rotation(result.rotation_step));
   for (const auto& [id, entry] : registry.entries) {
     if (!entry.is_removed) {
       result.nodes.push_back({id, entry.label, actions.at(id).action, get_host(id)});
@@ -318,7 +210,8 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
     }
   }
   if (const std::size_t count = std::ranges::count_if(
-          actions, [](const auto& entry) { return entry.second.revocation != NodeAction::kNone; })) {
+          actions, [](const auto& entry) { return entry.second.revocation != NodeAction::kNone; });
+      count > 0 && !changes.is_applied_over_mesh) {
     result.warnings.push_back(
         fmt::format("a revoked key or account stays valid on {}. Apply each node's action, then delete its file in {}",
                     format_count(count, "node"), (output_directory / "pending").string()));

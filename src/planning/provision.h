@@ -22,10 +22,17 @@ struct ProvisionResult {
   // Sorted by ID.
   std::vector<ProvisionedNode> nodes;
   std::vector<std::string> warnings;
+  // Of the gateways' bundle. 0 if the signing key is lost.
+  std::uint64_t fleet_serial = 0;
+  // 1 or 2 during a rotation of the mesh key, and otherwise 0.
+  int rotation_step = 0;
 };
 
 // "relay-17": the name of a node's configuration directory and of its data directory.
 std::string make_directory_name(NodeId id);
+
+// Returns the host of the node's files in `directory`, or "" if they do not tell it.
+std::string read_node_host(NodeId id, const std::filesystem::path& directory);
 
 // Keeps the identities and keys of an earlier run in `output_directory`, and writes only the files that change.
 // Throws ConfigError, before it changes any existing file, or std::system_error.

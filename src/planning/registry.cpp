@@ -129,26 +129,19 @@ void remove_sites(Registry& registry, const std::set<NodeId>& listed_ids, const 
                                 format_list(missing_sites, 10)));
 }
 
-void rotate_mesh_key(Registry& registry) {
-  if (registry.next_mesh_key) {
-    registry.previous_mesh_key = std::exchange(registry.mesh_key, *registry.next_mesh_key);
-    registry.next_mesh_key.reset();
-  } else if (registry.previous_mesh_key) {
-    registry.previous_mesh_key.reset();
-  } else {
-    registry.next_mesh_key = generate_key();
-  }
-}
-
 void replace_keys(Registry& registry, const RegistryChanges& changes) {
   if (changes.replaces_mesh_key || changes.replaces_all_keys) {
     registry.mesh_key = generate_key();
     registry.next_mesh_key = registry.previous_mesh_key = std::nullopt;
   } else if (changes.rotates_mesh_key) {
-    rotate_mesh_key(registry);
+    advance_mesh_key_rotation(registry.mesh_key, registry.next_mesh_key, registry.previous_mesh_key, generate_key());
   }
   if (changes.replaces_wired_key || changes.replaces_all_keys) registry.wired_key = generate_key();
   if (!registry.management_secret || changes.replaces_all_keys) registry.management_secret = generate_key();
+  if (!registry.signing_public_key || changes.replaces_all_keys) {
+    registry.signing_key = generate_key();
+    registry.signing_public_key = Signer(*registry.signing_key).get_public_key();
+  }
   std::set<std::string> labels(changes.rekeyed_camera_labels.begin(), changes.rekeyed_camera_labels.end());
   for (auto& [id, entry] : registry.entries) {
     if (!entry.camera_key) continue;
@@ -171,6 +164,10 @@ Registry load_registry(const std::filesystem::path& path) {
   if (root.has_key("next_mesh_key")) registry.next_mesh_key = read_key(root, "next_mesh_key");
   if (root.has_key("previous_mesh_key")) registry.previous_mesh_key = read_key(root, "previous_mesh_key");
   if (root.has_key("management_secret")) registry.management_secret = read_key(root, "management_secret");
+  if (root.has_key("signing_key")) registry.signing_key = read_key(root, "signing_key");
+  if (root.has_key("signing_public_key")) registry.signing_public_key = read_key(root, "signing_public_key");
+  registry.fleet_serial = root.find_integer("fleet_serial", 0, std::int64_t{1} << 53).value_or(0);
+  registry.fleet_digest = root.find_integer("fleet_digest", 0, std::numeric_limits<std::int64_t>::max()).value_or(0);
   for (const TomlTable& table : root.get_tables("site")) {
     RegistryEntry entry{.label = table.require("id", table.find_string("id")),
                         .is_removed = table.find_bool("removed").value_or(false),
@@ -198,6 +195,8 @@ std::string format_registry(const Registry& registry) {
   }
   toml::table root{{"version", kFormatVersion},
                    {"serial", registry.serial},
+                   {"fleet_serial", static_cast<std::int64_t>(registry.fleet_serial)},
+                   {"fleet_digest", static_cast<std::int64_t>(registry.fleet_digest)},
                    {"files", make_files_table(registry.files)},
                    {"origin", toml::array{registry.origin.latitude, registry.origin.longitude}},
                    {"mesh_key", format_key(registry.mesh_key)},
@@ -206,6 +205,8 @@ std::string format_registry(const Registry& registry) {
   add_placement(registry.placement, root);
   if (!registry.file_hashes.empty()) root.insert("file_hashes", make_files_table(registry.file_hashes));
   if (registry.management_secret) root.insert("management_secret", format_key(*registry.management_secret));
+  if (registry.signing_key) root.insert("signing_key", format_key(*registry.signing_key));
+  if (registry.signing_public_key) root.insert("signing_public_key", format_key(*registry.signing_public_key));
   if (registry.next_mesh_key) root.insert("next_mesh_key", format_key(*registry.next_mesh_key));
   if (registry.previous_mesh_key) root.insert("previous_mesh_key", format_key(*registry.previous_mesh_key));
   return "# Every node's identity and keys, and the accounts. Keep it secret, and back it up.\n" + format_table(root);

@@ -35,6 +35,12 @@ struct Registry {
   std::int64_t serial = 0;
   // Empty in a registry before version 3, until update_registry().
   std::optional<Key> management_secret;
+  // The seed of the key that signs nodes' files and releases. A gateway's copy has only the public key.
+  std::optional<Key> signing_key;
+  std::optional<Key> signing_public_key;
+  // Of the last FleetBundle.
+  std::uint64_t fleet_serial = 0;
+  std::uint64_t fleet_digest = 0;
 
   [[nodiscard]] std::optional<Key> find_accepted_mesh_key() const {
     return next_mesh_key ? next_mesh_key : previous_mesh_key;
@@ -47,7 +53,7 @@ struct RegistryChanges {
   std::vector<std::string> rekeyed_camera_labels;
   bool replaces_mesh_key = false;
   bool replaces_wired_key = false;
-  // The mesh key, the wired key, the management secret, every camera's key and every self-signed certificate.
+  // The mesh key, the wired key, the management and signing keys, every camera's key and every self-signed certificate.
   bool replaces_all_keys = false;
   // The archive nodes whose footage is to move to the others.
   std::vector<std::string> retiring_labels;
@@ -55,6 +61,8 @@ struct RegistryChanges {
   bool places_cameras = false;
   // Takes the next of three steps: accept a new mesh key, send with it, and refuse the old one.
   bool rotates_mesh_key = false;
+  // Dark nodes then hold up no step of a rotation, and nodes that have reverted try again.
+  bool is_applied_over_mesh = false;
 };
 
 Registry make_registry(GeographicPosition origin);

@@ -5,6 +5,7 @@
 #include "gateway/http/credentials.h"
 #include "planning/client_files.h"
 #include "planning/gateway_certificates.h"
+#include "planning/gateway_files.h"
 #include "planning/generated_file.h"
 #include "planning/provision.h"
 #include "planning/report_text.h"
@@ -174,12 +175,16 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
   const std::map<std::string, std::string> backup_files = registry.files;
   const std::int64_t backup_serial = registry.serial;
   std::set<std::string> copy_texts;
+  std::set<decltype(find_file_identity(path))> identities{std::nullopt};
   for (const fs::path& directory : directories) {
     const fs::path copy_path = directory / kRegistryFile;
-    if (!fs::exists(copy_path) || !copy_texts.insert(read_text_file(copy_path)).second) continue;
+    if (!identities.insert(find_file_identity(copy_path)).second ||
+        !copy_texts.insert(read_text_file(copy_path)).second)
+      continue;
     Registry copy = load_registry(copy_path);
     if (copy.serial > registry.serial) {
       std::swap(registry, copy);
+      if (registry.signing_public_key == copy.signing_public_key) registry.signing_key = copy.signing_key;
       warnings.push_back(fmt::format("{} was out of date, and is replaced by {}", kRegistryFile, copy_path.string()));
     }
     if (!is_successor(registry, copy)) {
@@ -320,12 +325,12 @@ void write_gateway_copies(const fs::path& output_directory, Registry registry, c
       registry.file_hashes[name] = hash_api_token(text);
   }
   std::erase_if(registry.files, [&](const auto& file) { return registry.file_hashes.contains(file.first); });
+  registry.signing_key.reset();
   const std::string text = format_registry(registry);
-  for (const auto& [id, gateway] : network.gateways) {
-    const fs::path path = get_copy_path(output_directory, id);
-    if (erase_serial(read_generated_file(path)) != erase_serial(text)) record_change(id);
-    write_generated_file(path, text, FileAccess::kOwner);
-  }
+  const auto needs_action = [&](std::string_view previous) {
+    return erase_serial(std::string(previous)) != erase_serial(text);
+  };
+  write_gateway_files(output_directory, network.list_gateways(), {kRegistryFile, text, needs_action}, record_change);
 }
 
 }  // namespace ridgeline

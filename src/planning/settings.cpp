@@ -70,6 +70,12 @@ void read_http(const TomlTable& table, HttpConfig& http) {
   }
 }
 
+void read_management(const TomlTable& table, ManagementSettings& management) {
+  if (const auto seconds = table.find_number("soak_s", 0, 86'400)) management.soak = from_seconds(*seconds);
+  if (const auto seconds = table.find_number("revert_timeout_s", 5, 86'400))
+    management.revert_timeout = from_seconds(*seconds);
+}
+
 std::optional<std::string> find_source_problem(const VideoConfig& video, const std::string& source) try {
   if (source.empty() || source == kSyntheticSourceName || source.starts_with('/')) return std::nullopt;
   if (!is_rtsp_url(source)) {
@@ -114,6 +120,7 @@ PlanSettings load_plan_settings(const std::filesystem::path& path) {
         retired_disks.throw_error(label, "has \"" + disk + "\", which is not in archive.disks");
     }
   }
+  read_management(root.get_table("management"), settings.management);
   root.reject_unknown_keys();
   return settings;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/node_config.h"
+#include "management/fleet_bundle.h"
 #include "terrain/terrain_settings.h"
 
 namespace ridgeline {
@@ -42,6 +43,8 @@ struct PlanSettings {
   // By site ID, those of `archive.disks` that the node does not use.
   std::map<std::string, std::vector<std::string>> retired_disks;
   // Holds a directory for each camera and archive node.
+  ManagementSettings management;
+  // Holds a directory for each node.
   std::filesystem::path data_directory = "/var/lib/ridgeline";
 };
 

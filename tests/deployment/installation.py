@@ -31,6 +31,8 @@ SITES = {
     "A2": "archive",
     "A3": "archive",
 }
+# These take files only from their hosts, so that a test can hold them back.
+UNMANAGED_SITES = ("R3", "R-OLD")
 
 
 def run_command(*arguments, **options):
@@ -104,6 +106,9 @@ class Installation:
     def apply_action(self, site, action):
         shutil.copytree(self.output_directory / "nodes" / self.nodes[site]["directory"],
                         self.directory / "hosts" / site, dirs_exist_ok=True)
+        if site in UNMANAGED_SITES:
+            keys_path = self.directory / "hosts" / site / "keys.toml"
+            keys_path.write_text(keys_path.read_text().replace("signing_public_key", "# signing_public_key"))
         if action == "install":
             self.create_host(site)
         if action == "reload":

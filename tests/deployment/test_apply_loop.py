@@ -1,7 +1,6 @@
-"""Runs the apply loop of docs/deployment.md as written, with local commands named ssh and rsync."""
+"""Runs `ridgeline apply --ssh-only`, with local commands named ssh and rsync."""
 
 import os
-import re
 import subprocess
 import tempfile
 import unittest
@@ -9,8 +8,7 @@ from pathlib import Path
 
 from installation import BINARY_DIRECTORY
 
-MANUAL = (Path(__file__).parents[2] / "docs/deployment.md").read_text()
-LOOP = re.search(r"^for file in valley/pending.*?^done$", MANUAL, re.M | re.S)[0]
+LOOP = "ridgeline apply sites.csv valley --ssh-only"
 # Logs the call, and then runs the test's hook.
 COMMAND_STUB = '#!/bin/sh\necho "${0##*/} $*" >> calls\n. ./hook\n'
 SITES = "id,role,lat,lon,address,wired_address\nG,gateway,0,0,2001:db8::1,2001:db8:1::1\nA,archive,,,,2001:db8:1::2\n"
@@ -113,8 +111,8 @@ class ApplyLoopTest(unittest.TestCase):
         self.assert_camera_moves("::8", "::7")
 
     def test_stops_a_node_that_moves_during_its_installation(self):
-        (self.directory / "sites.csv").write_text(SITES + FIRST_CAMERA.replace("::2", "::7"))
-        self.run_loop('case "$*" in *camera-0/) ridgeline provision sites.csv valley;; esac')
+        (self.directory / "moved.csv").write_text(SITES + FIRST_CAMERA.replace("::2", "::7"))
+        self.run_loop('case "$*" in *camera-0/) cp moved.csv sites.csv; ridgeline provision sites.csv valley;; esac')
         self.assert_camera_moves("::2", "::7")
 
     def test_stops_a_removed_node(self):

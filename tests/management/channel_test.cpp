@@ -234,6 +234,9 @@ TEST(Operations, UnknownOperationIsAnError) {
   class UnusedNode final : public ManagedNode {
     [[nodiscard]] LogResponse read_log(MonotonicTime /*now*/) const override { return {}; }
     std::optional<OperationError> request_restart(const RestartRequest& /*request*/) override { return {}; }
+    OperationResponse sync_state(MonotonicTime /*now*/, const SyncRequest& /*request*/) override {
+      return NodeStatus{};
+    }
   } node;
   const auto response = parse_operation_response(run_operation(node, {}, Bytes{1, 200}));
   EXPECT_TRUE(std::holds_alternative<OperationError>(response.value()));

@@ -1,4 +1,4 @@
-add_library(ridgeline_node_process STATIC node_process.cpp)
+add_library(ridgeline_node_process STATIC node_process.cpp release_process.cpp)
 target_compile_definitions(ridgeline_node_process PRIVATE RIDGELINE_VERSION="${PROJECT_VERSION}"
   RIDGELINE_VERSION_NUMBERS=${PROJECT_VERSION_MAJOR},${PROJECT_VERSION_MINOR},${PROJECT_VERSION_PATCH})
 target_link_libraries(ridgeline_node_process PUBLIC ridgeline_config ridgeline_testbed_node PRIVATE CLI11::CLI11)

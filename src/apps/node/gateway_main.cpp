@@ -1,6 +1,9 @@
+#include <fmt/format.h>
+
 #include <boost/asio/post.hpp>
 
 #include "apps/node/wired_runtime.h"
+#include "config/desired_state_files.h"
 #include "gateway/gateway.h"
 #include "gateway/http/directory_index.h"
 #include "gateway/http/http_server.h"
@@ -31,6 +34,18 @@ HttpConfig make_http_config(const NodeProcess& process) {
     process.log_message("data_directory is not set: logouts and groups last only while some gateway runs");
   }
   return config;
+}
+
+std::optional<DesiredState> read_desired_state(const NodeProcess& process) try {
+  DesiredState state = load_desired_state(process.get_config_path().parent_path());
+  if (state.bundle) {
+    process.log_message(fmt::format("the nodes' desired state has the files {} and the release {}",
+                                    state.bundle->serial, state.release ? state.release->manifest.serial : 0));
+  }
+  return state;
+} catch (const ConfigError& error) {
+  process.log_message(fmt::format("kept the nodes' previous desired state: {}", error.what()));
+  return std::nullopt;
 }
 
 void run_gateway(NodeProcess& process) {
@@ -64,10 +79,24 @@ void run_gateway(NodeProcess& process) {
                    .has_radio = config.has_radio(),
                    .management_secret = config.management_secret},
                   make_receiver);
+  // The files are large, and video must not depend on them.
+  boost::asio::thread_pool loader_thread(1);
+  const auto reload_desired_state = [&] {
+    boost::asio::post(loader_thread, [&] {
+      const std::optional<DesiredState> state = read_desired_state(process);
+      if (!state) return;
+      boost::asio::post(runtime.get_loop().get_io_context(), [&, state] {
+        gateway.set_desired_state(runtime.get_loop().get_now(), *state);
+        runtime.get_loop().request_poll();
+      });
+    });
+  };
+  reload_desired_state();
   runtime.start_node(gateway, [&](const NodeConfig& new_config) {
     server->reload(new_config.http.directory);
     if (receiver != nullptr) receiver->set_neighbors(new_config.radio.neighbors);
     gateway.set_camera_keys(runtime.get_loop().get_now(), new_config.camera_keys);
+    reload_desired_state();
   });
   server->start(gateway);
   runtime.run_loop();

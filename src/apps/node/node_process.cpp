@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "apps/node/release_process.h"
 #include "mesh/switches.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/program.h"
@@ -46,33 +47,41 @@ std::optional<int> parse_options(const std::string& name, int argument_count, ch
   }
 }
 
-NodeConfig load_role_config(Role role, const std::string& path) {
-  NodeConfig config = load_node_config(path);
-  if (config.id.role == role) return config;
+void check_role(Role role, const NodeConfig& config, const std::string& path) {
+  if (config.id.role == role) return;
   throw ConfigError(
       fmt::format("{} configures {}; run it with ridgeline-{}", path, to_string(config.id), to_string(config.id.role)));
 }
 
 }  // namespace
 
-NodeProcess::NodeProcess(std::filesystem::path config_path, NodeConfig config, std::optional<std::size_t> testbed_slot,
-                         Invocation invocation)
+NodeProcess::NodeProcess(std::filesystem::path config_path, const NodeConfigText& text,
+                         std::optional<std::size_t> testbed_slot, Invocation invocation)
     : config_path_(std::move(config_path)),
-      config_(std::move(config)),
+      config_(parse_node_config(text, config_path_)),
       invocation_(std::move(invocation)),
       is_in_testbed_(testbed_slot.has_value()) {
-  if (!config_.data_directory.empty()) file_system_ = make_posix_file_system(config_.data_directory);
+  check_role(invocation_.role, config_, config_path_);
+  if (!testbed_slot) {
+    platform_ = std::make_unique<Platform>();
+    recent_log_ = std::make_unique<RecentLog>(platform_->get_clock().get_now());
+    if (config_.management_key && config_.signing_public_key && !config_.data_directory.empty()) start_agent(text);
+  }
+  if (!config_.data_directory.empty() && config_.id.role != Role::kRelay)
+    file_system_ = make_posix_file_system(config_.data_directory);
   if (config_.has_radio()) transport_.emplace(config_.radio.listen_address, config_.radio.neighbors);
-  platform_ = testbed_slot ? std::make_unique<TestbedPlatform>(config_.id, *testbed_slot, config_path_.parent_path(),
-                                                               make_recorder_name(config_.id))
-                           : std::make_unique<Platform>();
-  recent_log_ = std::make_unique<RecentLog>(platform_->get_clock().get_now());
+  if (testbed_slot) {
+    platform_ = std::make_unique<TestbedPlatform>(config_.id, *testbed_slot, config_path_.parent_path(),
+                                                  make_recorder_name(config_.id));
+    recent_log_ = std::make_unique<RecentLog>(platform_->get_clock().get_now());
+  }
   if (config_.management_key) {
     channel_server_.emplace(*config_.management_key, platform_->get_boot_id(),
                             [this](MonotonicTime now, ByteView request) { return run_operation(*this, now, request); });
     config_.mesh.answer_management_request = std::bind_front(&ChannelServer::answer_packet, &*channel_server_);
   }
   if (transport_) radio_ = platform_->make_radio_device(*transport_);
+  if (agent_) agent_->set_radio(radio_->get_radio());
   if (transport_ && transport_->was_address_missing()) {
     log_message(fmt::format("the radio is down until this host has the address of radio.listen, {}",
                             to_string(config_.radio.listen_address)));
@@ -80,6 +89,73 @@ NodeProcess::NodeProcess(std::filesystem::path config_path, NodeConfig config, s
   info_.version = {RIDGELINE_VERSION_NUMBERS};
   store_key_ids(config_.mesh.get_keys());
   if (!testbed_slot) sensors_.emplace();
+}
+
+void NodeProcess::start_agent(const NodeConfigText& installed_text) {
+  try {
+    const std::filesystem::path directory = config_.data_directory / "management";
+    management_directory_ = make_posix_file_system(directory);
+    // It holds keys.
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  } catch (const std::filesystem::filesystem_error& error) {
+    log_message(error.what());
+  } catch (const ConfigError& error) {
+    return log_message(fmt::format("the node takes no files or releases from the gateways: {}", error.what()));
+  }
+  const Role role = config_.id.role;
+  const std::uint64_t release_serial =
+      enter_release(*management_directory_, role, RIDGELINE_VERSION, invocation_.arguments);
+  if (release_serial != 0) log_message(fmt::format("running the release {}", release_serial));
+  agent_.emplace(AgentConfig{.id = config_.id,
+                             .boot_id = platform_->get_boot_id(),
+                             .boot_time = platform_->get_clock().get_now(),
+                             .management_key = *config_.management_key,
+                             .signing_public_key = *config_.signing_public_key,
+                             .installed_files = installed_text,
+                             .target = get_own_target(role),
+                             .running_release_serial = release_serial,
+                             .log_message = [this](std::string_view message) { log_message(message); }},
+                 *management_directory_, static_cast<FilesHost&>(*this));
+  watchdog_time_ = kDistantPast;
+  config_ = parse_node_config(agent_->get_files(), config_path_);
+  config_.mesh.extension = &*agent_;
+}
+
+OperationResponse NodeProcess::sync_state(MonotonicTime now, const SyncRequest& request) {
+  if (agent_) return agent_->sync_state(now, request);
+  return OperationError{"the node needs a signing_public_key and a usable data_directory; install its files over SSH"};
+}
+
+MeshKeys NodeProcess::check_files(const NodeConfigText& text) const {
+  const NodeConfig config = parse_node_config(text, config_path_);
+  invocation_.check_config(config);
+  return config.mesh.get_keys();
+}
+
+void NodeProcess::reload_files(const NodeConfigText& text) {
+  const NodeConfig config = parse_node_config(text, config_path_);
+  transport_->set_neighbors(config.radio.neighbors);
+  store_key_ids(config.mesh.get_keys());
+  log_message("applied the files from a gateway");
+}
+
+void NodeProcess::poll_agent() {
+  const MonotonicTime revert_time = agent_->get_release_revert_time();
+  if (std::exchange(watchdog_time_, revert_time) != revert_time)
+    set_watchdog(revert_time == kNever ? std::nullopt : std::optional(revert_time - platform_->get_clock().get_now()));
+  is_restart_requested_ |= agent_->is_restart_due();
+}
+
+void NodeProcess::reload_radio_node(Node& node) try {
+  const NodeConfigText text = read_node_config_text(config_path_);
+  if (agent_ && text == agent_->get_installed_files())
+    return log_message("reloaded " + config_path_.string() + ", which is unchanged");
+  const std::optional<NodeConfig> config = read_new_config();
+  if (!config) return;
+  if (agent_) agent_->set_installed_files(text);
+  apply_config(node, *config, [this](const NodeConfig& value) { transport_->set_neighbors(value.radio.neighbors); });
+} catch (const ConfigError& error) {
+  log_refusal(error);
 }
 
 void NodeProcess::store_key_ids(const MeshKeys& keys) {
@@ -106,7 +182,7 @@ NodeContext NodeProcess::make_context() const {
 }
 
 std::optional<OperationError> NodeProcess::request_restart(const RestartRequest& request) try {
-  invocation_.check_files();
+  invocation_.check_config(load_node_config(config_path_));
   log_message("restarting at the request of " + replace_control_characters(request.operator_name));
   is_restart_requested_ = true;
   return std::nullopt;
@@ -145,9 +221,7 @@ std::optional<NodeConfig> NodeProcess::read_new_config() const try {
     throw ConfigError(
         "a change of the node's name, camera or wired key, listen addresses or set of wired peers needs a restart");
   }
-  std::vector<std::string> keys = list_restart_keys(format_node_config(config_), format_node_config(config));
-  // config_ has the key of the boot, which may be several rotations old.
-  std::erase(keys, "mesh_key");
+  const std::vector<std::string> keys = list_unreloadable_keys(format_node_config(config_), format_node_config(config));
   if (!keys.empty()) log_message(fmt::format("restart to apply the change of {}", fmt::join(keys, ", ")));
   return config;
 } catch (const ConfigError& error) {
@@ -190,6 +264,7 @@ void NodeProcess::run_radio_node(Node& node) {
   }
   while (true) {
     loop.run_once();
+    if (agent_) poll_agent();
     if (is_restart_requested_) restart_process(node);
     // An exchange would wait for all pending stores.
     if (pending_signals == 0) continue;
@@ -198,11 +273,7 @@ void NodeProcess::run_radio_node(Node& node) {
       if ((signals & 1U << signal_number) != 0) stop_process(node, signal_number);
     }
     if ((signals & 1U << SIGUSR1) != 0) log_metrics(node, &*transport_);
-    if ((signals & 1U << SIGHUP) == 0) continue;
-    if (const std::optional<NodeConfig> config = read_new_config()) {
-      apply_config(node, *config,
-                   [this](const NodeConfig& value) { transport_->set_neighbors(value.radio.neighbors); });
-    }
+    if ((signals & 1U << SIGHUP) != 0) reload_radio_node(node);
   }
 }
 
@@ -214,16 +285,16 @@ int run_node_program(Role role, int argument_count, char** arguments, void (*run
     std::signal(SIGUSR1, record_signal);
     Options options;
     if (const std::optional<int> status = parse_options(name, argument_count, arguments, options)) return *status;
-    const auto check_files = [&] {
-      const NodeConfig config = load_role_config(role, options.config_path);
+    const auto check_role_config = [&](const NodeConfig& config) {
+      check_role(role, config, options.config_path);
       if (check_config != nullptr) check_config(config);
     };
     if (options.is_check_only) {
-      check_files();
+      check_role_config(load_node_config(options.config_path));
       return 0;
     }
-    NodeProcess process(options.config_path, load_role_config(role, options.config_path), options.testbed_slot,
-                        {arguments, check_files});
+    const NodeConfigText text = read_node_config_text(options.config_path);
+    NodeProcess process(options.config_path, text, options.testbed_slot, {role, arguments, check_role_config});
     // Thousands of these lines would hide a crash in the test bed's log.
     if (!options.testbed_slot)
       process.log_message("starting version " RIDGELINE_VERSION " from " + options.config_path);

@@ -5,6 +5,7 @@
 #include "config/node_config.h"
 #include "management/channel_server.h"
 #include "management/managed_node.h"
+#include "management/node_agent.h"
 #include "management/recent_log.h"
 #include "runtime/host_sensors.h"
 #include "runtime/platform.h"
@@ -12,21 +13,22 @@
 namespace ridgeline {
 
 // What the four node programs share: the configuration, the platform, the radio and the operator's signals.
-class NodeProcess final : private ManagedNode {
+class NodeProcess final : private ManagedNode, private FilesHost {
  public:
   // Applies the role's own part of a configuration that was read again. May throw ConfigError.
   using ReloadHandler = std::function<void(const NodeConfig& config)>;
 
   // How the process was started.
   struct Invocation {
+    Role role = Role::kRelay;
     // main()'s, ending with a null pointer.
     char** arguments = nullptr;
-    // Throws ConfigError if a start with the present files would fail.
-    std::function<void()> check_files;
+    // Throws ConfigError if a start with `config` would fail.
+    std::function<void(const NodeConfig& config)> check_config;
   };
 
   // `testbed_slot` is given by `ridgeline up`.
-  NodeProcess(std::filesystem::path config_path, NodeConfig config, std::optional<std::size_t> testbed_slot,
+  NodeProcess(std::filesystem::path config_path, const NodeConfigText& text, std::optional<std::size_t> testbed_slot,
               Invocation invocation);
 
   [[nodiscard]] const std::filesystem::path& get_config_path() const { return config_path_; }
@@ -53,6 +55,16 @@ class NodeProcess final : private ManagedNode {
  private:
   [[nodiscard]] LogResponse read_log(MonotonicTime now) const override { return recent_log_->read_lines(now); }
   std::optional<OperationError> request_restart(const RestartRequest& request) override;
+  OperationResponse sync_state(MonotonicTime now, const SyncRequest& request) override;
+  [[nodiscard]] MeshKeys check_files(const NodeConfigText& text) const override;
+  [[nodiscard]] bool needs_restart(const NodeConfigText& running, const NodeConfigText& text) const override {
+    return !list_unreloadable_keys(running, text).empty();
+  }
+  void reload_files(const NodeConfigText& text) override;
+  // May replace the process by a release. Selects config_.
+  void start_agent(const NodeConfigText& installed_text);
+  void poll_agent();
+  void reload_radio_node(Node& node);
   [[noreturn]] void restart_process(Node& node);
   void write_log_line(std::string_view message, bool is_source_error) const;
   void log_refusal(const ConfigError& error) const;
@@ -62,6 +74,10 @@ class NodeProcess final : private ManagedNode {
   std::filesystem::path config_path_;
   NodeConfig config_;
   std::unique_ptr<Platform> platform_;
+  // These two are empty unless the node takes its files and programs from the gateways.
+  std::unique_ptr<FileSystem> management_directory_;
+  std::optional<NodeAgent> agent_;
+  MonotonicTime watchdog_time_ = kNever;
   std::unique_ptr<FileSystem> file_system_;
   std::optional<UdpTransport> transport_;
   std::unique_ptr<UdpRadioDevice> radio_;

@@ -122,6 +122,7 @@ Json describe_steering(const SteeringState& state);
 
 Task<> handle_read_node_log(Exchange& exchange);
 Task<> handle_restart_node(Exchange& exchange);
+Task<> handle_get_fleet(Exchange& exchange);
 
 Task<> handle_list_cameras(Exchange& exchange);
 Task<> handle_get_camera(Exchange& exchange);

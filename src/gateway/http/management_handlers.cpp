@@ -4,6 +4,7 @@
 #include "gateway/http/request_parameters.h"
 #include "gateway/http/utc_text.h"
 #include "management/channel_client.h"
+#include "management/fleet_progress.h"
 #include "management/operations.h"
 
 namespace ridgeline {
@@ -82,7 +83,31 @@ Response audit_result(const Exchange& exchange, std::string_view action, NodeId 
   return std::get<Response>(response);
 }
 
+Json describe_progress(const RolloutProgress& progress, const DirectoryIndex& directory) {
+  Json nodes = Json::array();
+  for (const NodeProgress& node : progress.nodes) {
+    nodes.push_back({{"node", to_string(node.node)},
+                     {"site_id", directory.get_site_id(node.node)},
+                     {"state", to_string(node.state)},
+                     {"reason", node.reason}});
+  }
+  return {{"serial", progress.serial},
+          {"halted", progress.is_halted},
+          {"wave_count", progress.wave_count},
+          {"current_count", progress.current_count},
+          {"nodes", std::move(nodes)}};
+}
+
 }  // namespace
+
+Task<> handle_get_fleet(Exchange& exchange) {
+  const FleetProgress progress = co_await exchange.server.call_gateway(
+      [](Gateway& gateway, MonotonicTime now) { return gateway.get_fleet_progress(now); });
+  const Json body{{"leader", progress.is_leader},
+                  {"files", describe_progress(progress.files, *exchange.directory)},
+                  {"release", describe_progress(progress.release, *exchange.directory)}};
+  co_await exchange.connection.send_json(body);
+}
 
 Task<> handle_read_node_log(Exchange& exchange) {
   const NodeId node = resolve_node(exchange);

@@ -37,6 +37,7 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {kGet, "/api/v1/relief.png", kViewer, handle_relief_tile},
     {kGet, "/api/v1/sightlines", kViewer, handle_list_sightlines},
     {kGet, "/api/v1/cameras/{id}/location", kViewer, handle_locate},
+    {kGet, "/api/v1/fleet", kOperator, handle_get_fleet},
     {kGet, "/api/v1/nodes/{id}/log", kOperator, handle_read_node_log},
     {kPost, "/api/v1/nodes/{id}/restart", kOperator, handle_restart_node},
     {kGet, "/api/v1/holds", kViewer, handle_list_holds},

@@ -8,7 +8,8 @@ namespace {
 using Kind = ViewerEvent::Kind;
 
 bool stops_node(std::string_view action) {
-  return action == "kill" || action == "power_loss" || action == "wipe" || action == "rollback" || action == "pause";
+  return action == "kill" || action == "power_loss" || action == "wipe" || action == "rollback" || action == "pause" ||
+         action == "restart";
 }
 
 bool interrupts_capture(std::string_view action) { return stops_node(action) || action == "slow_source"; }

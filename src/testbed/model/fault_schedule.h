@@ -68,7 +68,8 @@ class FaultSchedule {
   // Call until it returns nothing. It calls `get_forwarded` only for targets that rank relays by load.
   std::optional<FaultStep> take_due_step(Duration now, const ForwardedCounter& get_forwarded);
 
-  // For the nodes of a host that `up` has lost. They count as down in compute_reachability(), and only there.
+  // For the nodes of a host that `up` has lost, and those that a rollout has stopped. They count as down in
+  // compute_reachability(), and only there.
   void set_lost(const std::vector<NodeId>& nodes, bool is_lost);
 
   [[nodiscard]] NodeFaults get_faults(NodeId id) const;

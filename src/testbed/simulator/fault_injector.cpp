@@ -1,19 +1,37 @@
 #include "testbed/simulator/fault_injector.h"
 
+#include "testbed/simulator/simulated_fleet.h"
 #include "testbed/viewers/viewers.h"
 
 namespace ridgeline {
 
-FaultInjector::FaultInjector(const Scenario& scenario, FaultSchedule& schedule, Cluster& cluster, HistoryWriter& writer)
-    : scenario_(scenario), schedule_(schedule), cluster_(cluster), recorder_(schedule, writer) {}
+FaultInjector::FaultInjector(const Scenario& scenario, FaultSchedule& schedule, Cluster& cluster, HistoryWriter& writer,
+                             SimulatedFleet* fleet)
+    : scenario_(scenario),
+      schedule_(schedule),
+      cluster_(cluster),
+      writer_(writer),
+      recorder_(schedule, writer),
+      fleet_(fleet),
+      fleet_tick_time_(fleet != nullptr ? 0us : Duration::max()) {}
 
 void FaultInjector::run_until(Duration end_time) {
   while (cluster_.get_time() < end_time) {
-    Duration stop_time = std::min(end_time, schedule_.get_next_time());
+    Duration stop_time = std::min({end_time, schedule_.get_next_time(), fleet_tick_time_});
     for (const auto& [id, deadline] : power_loss_deadlines_) stop_time = std::min(stop_time, deadline);
     cluster_.run_until(stop_time);
     apply_due_events();
+    if (cluster_.get_time() >= fleet_tick_time_) run_fleet_tick();
   }
+}
+
+void FaultInjector::run_fleet_tick() {
+  fleet_tick_time_ += SimulatedFleet::kTickInterval;
+  const std::vector<NodeId> previous_nodes = fleet_->list_unavailable_nodes();
+  if (!fleet_->run_tick(cluster_, writer_)) return;
+  schedule_.set_lost(previous_nodes, false);
+  schedule_.set_lost(fleet_->list_unavailable_nodes(), true);
+  recorder_.record_reachability(cluster_.get_time());
 }
 
 void FaultInjector::apply_due_events() {
@@ -28,6 +46,7 @@ void FaultInjector::apply_due_events() {
   };
   while (const std::optional<FaultStep> step = schedule_.take_due_step(now, get_forwarded)) {
     recorder_.record_step(now, *step);
+    if (fleet_ != nullptr) fleet_->start_operation(cluster_, scenario_.events[step->event_index]);
     if (step->action == Action::kFocus) update_focus(step->nodes);
     for (const NodeId id : step->nodes) apply_step(*step, id);
   }

@@ -15,20 +15,6 @@ namespace {
 
 constexpr std::uint32_t kCamerasPerReadBackHost = 50;
 
-std::unique_ptr<Node> make_simulated_camera(const Scenario& scenario, const Topology& topology,
-                                            const SimulatedHost& host, const NodeContext& context) {
-  const CameraConfig config = make_camera_config(scenario, topology, context.id.index);
-  if (!scenario.video.is_synthetic()) {
-    const std::string& substream = scenario.video.substream_source;
-    return make_camera(context, config, open_video_source({.location = scenario.video.source}),
-                       substream.empty() ? nullptr : open_video_source({.location = substream}));
-  }
-  SyntheticCamera camera = make_synthetic_camera(make_synthetic_source_config(scenario, topology, context.id.index),
-                                                 scenario.video.substream_ratio, context.boot_id,
-                                                 [&host] { return host.get_faults().source; });
-  return make_camera(context, config, std::move(camera.main_stream), std::move(camera.substream));
-}
-
 std::unique_ptr<Node> make_viewer(const Scenario& scenario, const Topology& topology, SimulatedHost& host,
                                   const NodeContext& context) {
   const ViewerId viewer = context.id.index;
@@ -75,12 +61,9 @@ std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topolo
     case Role::kRelay:
       return make_relay(context, make_mesh_config(scenario, topology, context.id));
     case Role::kCamera:
-      host.get_file_system().set_capacity(scenario.video.spool_disk_bytes);
-      return make_simulated_camera(scenario, topology, host, context);
+      return make_simulated_camera(scenario, topology, host, context, make_mesh_config(scenario, topology, context.id));
     case Role::kGateway:
-      return std::make_unique<Gateway>(
-          context, apply_archive_changes(make_gateway_config(scenario, topology, context.id.index), scenario,
-                                         context.id, host.get_testbed_time()));
+      return std::make_unique<Gateway>(context, make_simulated_gateway_config(scenario, topology, host, context.id));
     case Role::kArchive:
       if (scenario.archive.disk_count > 0) host.get_file_system().set_capacity(scenario.archive.ssd_bytes);
       return make_archive_node(context, apply_archive_changes(make_archive_config(scenario, topology), scenario,
@@ -92,6 +75,28 @@ std::unique_ptr<Node> make_node(const Scenario& scenario, const Topology& topolo
 }
 
 }  // namespace
+
+std::unique_ptr<Node> make_simulated_camera(const Scenario& scenario, const Topology& topology, SimulatedHost& host,
+                                            const NodeContext& context, const MeshConfig& mesh) {
+  host.get_file_system().set_capacity(scenario.video.spool_disk_bytes);
+  CameraConfig config = make_camera_config(scenario, topology, context.id.index);
+  config.mesh = mesh;
+  if (!scenario.video.is_synthetic()) {
+    const std::string& substream = scenario.video.substream_source;
+    return make_camera(context, config, open_video_source({.location = scenario.video.source}),
+                       substream.empty() ? nullptr : open_video_source({.location = substream}));
+  }
+  SyntheticCamera camera = make_synthetic_camera(make_synthetic_source_config(scenario, topology, context.id.index),
+                                                 scenario.video.substream_ratio, context.boot_id,
+                                                 [&host] { return host.get_faults().source; });
+  return make_camera(context, config, std::move(camera.main_stream), std::move(camera.substream));
+}
+
+GatewayConfig make_simulated_gateway_config(const Scenario& scenario, const Topology& topology,
+                                            const SimulatedHost& host, NodeId id) {
+  return apply_archive_changes(make_gateway_config(scenario, topology, id.index), scenario, id,
+                               host.get_testbed_time());
+}
 
 std::vector<Cluster::HostSpec> make_host_specs(const Scenario& scenario, const Topology& topology) {
   if (scenario.video.source == kPanoramaSourceName)

@@ -103,7 +103,7 @@ class SimulatedFileSystem::OpenFile final : public File {
         inode_->append(piece.slice(0, owner_.random_.draw_index(piece.size())));
         throw_io_error(std::errc::no_space_on_device, "append");
       }
-      inode_->append(piece);
+      inode_->append(owner_.share_piece(inode_->size, piece));
     }
   }
 
@@ -295,6 +295,12 @@ std::shared_ptr<SimulatedFileSystem::Inode> SimulatedFileSystem::find_inode(cons
   const auto entry = directory_.find(name);
   if (entry == directory_.end()) throw_io_error(std::errc::no_such_file_or_directory, name);
   return entry->second;
+}
+
+SharedBytes SimulatedFileSystem::share_piece(std::uint64_t offset, const SharedBytes& piece) const {
+  if (offset + piece.size() > shared_content_.size()) return piece;
+  const SharedBytes slice = shared_content_.slice(offset, piece.size());
+  return std::ranges::equal(slice.view(), piece.view()) ? slice : piece;
 }
 
 void SimulatedFileSystem::begin_operation() {

@@ -49,6 +49,9 @@ class SimulatedFileSystem final : public FileSystem {
   // While set, syncs fail with EIO. As on Linux, a later sync succeeds without writing the bytes that a failed one
   // covered: they turn to zeros, at once or at the next power loss.
   void set_sync_failing(bool is_failing) { is_sync_failing_ = is_failing; }
+  // An appended piece that equals `content` at its offset is stored as a slice of it, so that thousands of copies of a
+  // file take the memory of one.
+  void set_shared_content(SharedBytes content) { shared_content_ = std::move(content); }
   // Flips one stored bit, chosen uniformly. Returns false if no file has any bytes.
   bool flip_random_bit();
   // Requires a file `name` that is longer than `offset`.
@@ -72,7 +75,10 @@ class SimulatedFileSystem final : public FileSystem {
   void begin_operation();
   void tear_unsynced_bytes(Inode& inode);
 
+  [[nodiscard]] SharedBytes share_piece(std::uint64_t offset, const SharedBytes& piece) const;
+
   Random random_;
+  SharedBytes shared_content_;
   Directory directory_;
   Directory durable_directory_;
   std::vector<DirectoryChange> unsynced_changes_;

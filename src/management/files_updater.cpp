@@ -1,0 +1,124 @@
+#include "management/files_updater.h"
+
+#include "management/launcher.h"
+#include "management/record_codec.h"
+
+namespace ridgeline {
+namespace {
+
+struct SlotContent {
+  NodeConfigText text;
+  std::vector<NeighborTicket> tickets;
+};
+
+}  // namespace
+
+FilesUpdater::FilesUpdater(NodeId self, const Key& public_key, FileSystem& file_system, FilesHost& host,
+                           NodeConfigText installed_text)
+    : self_(self),
+      public_key_(public_key),
+      host_(host),
+      slots_(file_system, kFilesSlotsFileName),
+      installed_text_(std::move(installed_text)) {
+  slots_.set_base_digest(compute_files_digest(installed_text_));
+  slots_.count_start();
+  running_ = select_files();
+  boot_text_ = running_.text;
+}
+
+FilesUpdater::Files FilesUpdater::check_files(std::uint64_t serial, const NodeConfigText& text,
+                                              const std::vector<NeighborTicket>& tickets) const {
+  return {serial, text, compute_files_digest(text), host_.check_files(text), tickets};
+}
+
+FilesUpdater::Files FilesUpdater::load_slot(const TrialSlots::Slot& slot) const {
+  const std::optional<SlotContent> content = parse_record<SlotContent>(RecordType::kSlotContent, slot.content);
+  if (!content) throw std::runtime_error("the stored files have an unknown format");
+  return check_files(slot.serial, content->text, content->tickets);
+}
+
+FilesUpdater::Files FilesUpdater::select_files() {
+  const TrialSlots::State& state = slots_.get_state();
+  try {
+    if (state.trial) return load_slot(*state.trial);
+  } catch (const std::exception& error) {
+    slots_.revert_trial(error.what());
+  }
+  try {
+    if (state.confirmed) return load_slot(*state.confirmed);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the gateway resends them, and shows the refusal.
+  }
+  return check_files(0, installed_text_, {});
+}
+
+SlotStatus FilesUpdater::get_status() const {
+  const TrialSlots::State& state = slots_.get_state();
+  return {.running_serial = running_.serial,
+          .is_on_trial = state.trial && state.trial->serial == running_.serial,
+          .staged_serial = staged_ ? staged_->serial : 0,
+          .reverted_serial = state.reverted_serial,
+          .revert_reason = state.revert_reason};
+}
+
+void FilesUpdater::set_installed_files(NodeConfigText text) {
+  if (text == installed_text_) return;
+  running_ = check_files(0, text, {});
+  installed_text_ = std::move(text);
+  slots_.set_base_digest(running_.digest);
+  has_changed_ = true;
+}
+
+void FilesUpdater::stage_files(const SignedBytes& signed_files, const std::vector<NeighborTicket>& tickets,
+                               Duration revert_timeout) {
+  if (!is_signed_by(public_key_, SignaturePurpose::kNodeFiles, signed_files))
+    throw std::runtime_error("the files are not signed for this node's signing_public_key");
+  const std::optional<NodeFiles> parsed = parse_node_files(signed_files.content);
+  if (!parsed || parsed->node != self_) throw std::runtime_error("the files are for another node or version");
+  const TrialSlots::State& state = slots_.get_state();
+  if (parsed->serial < std::max({state.min_serial, staged_ ? staged_->serial : 0, std::uint64_t{1}}))
+    throw std::runtime_error("the files' serial " + std::to_string(parsed->serial) + " is older than the node's");
+  if (state.trial || parsed->serial == running_.serial || parsed->serial == state.reverted_serial) return;
+  Files files = check_files(parsed->serial, parsed->text, tickets);
+  staged_.reset();
+  if (host_.needs_restart(boot_text_, files.text)) {
+    staged_ = std::move(files);
+    return;
+  }
+  start_trial(files, revert_timeout);
+  reload_files(std::move(files));
+}
+
+void FilesUpdater::start_trial(const Files& files, Duration revert_timeout) {
+  const SlotContent content{files.text, files.tickets};
+  if (!slots_.start_trial({files.serial, encode_record(RecordType::kSlotContent, content)}, revert_timeout))
+    throw std::runtime_error("the node cannot write to its data_directory");
+}
+
+void FilesUpdater::reload_files(Files files) {
+  running_ = std::move(files);
+  has_changed_ = true;
+  host_.reload_files(running_.text);
+}
+
+bool FilesUpdater::activate_files(std::uint64_t serial, Duration revert_timeout) {
+  if (!staged_ || staged_->serial != serial || slots_.get_state().trial) return false;
+  start_trial(*staged_, revert_timeout);
+  staged_.reset();
+  return true;
+}
+
+void FilesUpdater::confirm_files(std::uint64_t serial) {
+  if (get_status().is_on_trial && running_.serial == serial && !slots_.confirm_trial())
+    throw std::runtime_error("the node cannot write to its data_directory");
+}
+
+bool FilesUpdater::revert_files(std::string reason) {
+  if (!get_status().is_on_trial) return false;
+  slots_.revert_trial(std::move(reason));
+  Files files = select_files();
+  if (host_.needs_restart(boot_text_, files.text)) return true;
+  reload_files(std::move(files));
+  return false;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,72 @@
+// The desired state of every radio node, which `provision` gives to the gateways.
+#pragma once
+
+#include <optional>
+
+#include "core/ids.h"
+#include "core/units.h"
+#include "management/node_config_text.h"
+#include "management/rejoin.h"
+#include "management/signing.h"
+
+namespace ridgeline {
+
+// Beside a gateway's node.toml.
+inline constexpr const char* kFleetBundleFileName = "fleet.bin";
+
+struct ManagementSettings {
+  // How long each wave of a release must work before the next one starts.
+  Duration soak = 600s;
+  // How long a changed node may lack a gateway before it reverts.
+  Duration revert_timeout = 300s;
+};
+
+// What is signed for one node.
+struct NodeFiles {
+  NodeId node;
+  // That of the bundle. A node refuses a lower one than it has had.
+  std::uint64_t serial = 0;
+  NodeConfigText text;
+};
+
+struct FleetNode {
+  NodeId id;
+  // Indexes into FleetBundle::nodes.
+  std::vector<std::uint32_t> neighbors;
+  // The remaining fields are empty for a gateway.
+  std::uint64_t files_digest = 0;
+  SignedBytes files;
+  // Its neighbors hold this for it; see rejoin.h.
+  Bytes ticket;
+};
+
+struct FleetBundle {
+  // Above 0, and rises with every change.
+  std::uint64_t serial = 0;
+  ManagementSettings settings;
+  std::vector<FleetNode> nodes;
+};
+
+// What a bundle has in common for all nodes.
+struct FleetKeys {
+  Signer signer;
+  Key management_secret{};
+  Key mesh_key{};
+};
+
+std::uint64_t compute_files_digest(const NodeConfigText& text);
+// Leaves `neighbors` empty. Ignores `files.text` for a gateway.
+FleetNode make_fleet_node(const FleetKeys& keys, const NodeFiles& files);
+// Does not verify the signature.
+std::optional<NodeFiles> parse_node_files(ByteView content);
+
+std::vector<NeighborTicket> list_neighbor_tickets(const FleetBundle& bundle, const FleetNode& node);
+
+Bytes encode_fleet_bundle(const FleetBundle& bundle);
+std::optional<FleetBundle> parse_fleet_bundle(ByteView bytes);
+
+// Takes the next of three steps: accept `fresh_key`, send with it, and refuse the previous key.
+void advance_mesh_key_rotation(Key& mesh_key, std::optional<Key>& next_key, std::optional<Key>& previous_key,
+                               const Key& fresh_key);
+
+}  // namespace ridgeline

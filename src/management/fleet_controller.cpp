@@ -1,0 +1,129 @@
+#include "management/fleet_controller.h"
+
+#include "wire/message_codec.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr MessageFormat kHeartbeatFormat{.version = 1, .first_type = 185};
+constexpr Duration kHeartbeatInterval = 1s;
+constexpr Duration kPeerTimeout = 3s;
+constexpr Duration kBusyTickInterval = 20ms;
+// Each tick looks at every node.
+constexpr Duration kIdleTickInterval = 100ms;
+constexpr Duration kWaveInterval = 200ms;
+// For each gateway. Requests bypass the mesh's congestion control, so the rate limits them on fast radios, and the
+// window on slow ones.
+constexpr DataRate kRequestRate{4'000'000};
+constexpr std::size_t kWindowCallCount = 48;
+// The hello and the packets' headers.
+constexpr std::size_t kCallOverheadBytes = 300;
+// A longer call waits for a path, and loads no radio.
+constexpr Duration kWindowTimeout = 1500ms;
+
+}  // namespace
+
+FleetController::FleetController(GatewayId self, ChannelClient& channel,
+                                 std::function<void(GatewayId peer, Message message)> send_to_peer)
+    : self_(self), channel_(channel), send_to_peer_(std::move(send_to_peer)) {
+  channel.set_notification_handler([this](NodeId node) {
+    if (rollout_) rollout_->handle_notification(node);
+  });
+}
+
+void FleetController::set_desired_state(MonotonicTime now, DesiredState state) {
+  state_ = std::move(state);
+  if (!state_.bundle) {
+    election_time_ = tick_time_ = kNever;
+    return rollout_.reset();
+  }
+  std::map<GatewayId, Peer> peers;
+  for (const FleetNode& node : state_.bundle->nodes) {
+    if (node.id.role == Role::kGateway && node.id.index != self_) peers[node.id.index] = peers_[node.id.index];
+  }
+  peers_ = std::move(peers);
+  if (rollout_) rollout_->set_desired_state(state_);
+  election_time_ = std::min(election_time_, now + (peers_.empty() ? 0s : kHeartbeatInterval * 3 / 2));
+  heartbeat_time_ = tick_time_ = wave_time_ = now;
+}
+
+FleetController::Heartbeat FleetController::make_heartbeat() const {
+  return {state_.bundle ? state_.bundle->serial : 0, state_.release ? state_.release->manifest.serial : 0};
+}
+
+bool FleetController::handle_peer_message(MonotonicTime now, GatewayId peer, const Message& message) {
+  const auto heartbeat = parse_message<std::variant<Heartbeat>>(kHeartbeatFormat, message);
+  if (heartbeat) peers_[peer] = {std::get<0>(*heartbeat), now};
+  return heartbeat.has_value();
+}
+
+void FleetController::elect_leader(MonotonicTime now) {
+  const Heartbeat own = make_heartbeat();
+  const auto is_live = [&](const Peer& peer) { return now - peer.time < kPeerTimeout; };
+  const bool is_outranked = std::ranges::any_of(peers_, [&](const auto& entry) {
+    const auto& [id, peer] = entry;
+    return is_live(peer) && (peer.heartbeat > own || (peer.heartbeat == own && id < self_));
+  });
+  if (is_outranked || now < election_time_) return rollout_.reset();
+  if (!rollout_) rollout_ = std::make_shared<Rollout>(state_);
+  rollout_->set_gateway_live(self_, true);
+  for (const auto& [id, peer] : peers_) rollout_->set_gateway_live(id, is_live(peer));
+}
+
+bool FleetController::start_calls(MonotonicTime now) {
+  const std::size_t gateway_count = peers_.size() + 1;
+  std::erase_if(window_, [&](const auto& entry) { return now - entry.second > kWindowTimeout; });
+  budget_time_ = std::max(budget_time_, now - kBusyTickInterval);
+  while (budget_time_ < now && window_.size() < kWindowCallCount * gateway_count) {
+    const auto call = rollout_->take_due_call(now);
+    if (!call) return false;
+    const NodeId node = call->first;
+    Bytes request = encode_operation_request(call->second);
+    if (request.size() > kMaxCallMessageBytes) {
+      rollout_->finish_call(now, node, OperationError{"the node's files and tickets exceed the channel's 64 KiB"});
+      continue;
+    }
+    budget_time_ += std::chrono::ceil<Duration>(
+        compute_transmission_time(request.size() + kCallOverheadBytes, kRequestRate) / gateway_count);
+    window_[node] = now;
+    channel_.start_call(now, node, std::move(request),
+                        [this, node, rollout = std::weak_ptr(rollout_)](CallResult result) {
+                          window_.erase(node);
+                          if (!rollout.expired()) results_.emplace_back(node, std::move(result));
+                        });
+  }
+  return true;
+}
+
+MonotonicTime FleetController::poll(MonotonicTime now) {
+  for (const auto& [node, result] : std::exchange(results_, {})) {
+    const bool is_answered = result.outcome == CallOutcome::kAnswered;
+    const OperationResponse unknown = OperationError{"the node's response has an unknown format"};
+    if (!rollout_) break;
+    tick_time_ = std::min(tick_time_, now + kBusyTickInterval);
+    rollout_->finish_call(
+        now, node,
+        is_answered ? std::optional(parse_operation_response(result.response).value_or(unknown)) : std::nullopt);
+  }
+  if (now < tick_time_) return tick_time_;
+  if (now >= heartbeat_time_) {
+    heartbeat_time_ = now + kHeartbeatInterval;
+    for (const auto& [id, peer] : peers_)
+      send_to_peer_(id, encode_message(kHeartbeatFormat, std::variant<Heartbeat>(make_heartbeat())));
+  }
+  elect_leader(now);
+  if (rollout_ && now >= wave_time_) {
+    wave_time_ = now + kWaveInterval;
+    rollout_->update_waves(now);
+  }
+  tick_time_ = now + (rollout_ && start_calls(now) ? kBusyTickInterval : kIdleTickInterval);
+  return tick_time_;
+}
+
+FleetProgress FleetController::get_progress(MonotonicTime now) const {
+  if (rollout_) return {true, rollout_->get_files_progress(now), rollout_->get_release_progress(now)};
+  const Heartbeat own = make_heartbeat();
+  return {false, {own.files_serial}, {own.release_serial}};
+}
+
+}  // namespace ridgeline

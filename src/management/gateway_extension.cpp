@@ -1,0 +1,32 @@
+#include "management/gateway_extension.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+
+GatewayExtension::GatewayExtension(NodeId self, Radio* radio)
+    : self_(self), radio_(radio), image_server_(std::bind_front(&GatewayExtension::read_chunk, this)) {}
+
+void GatewayExtension::set_desired_state(const DesiredState& state) {
+  std::vector<NeighborTicket> tickets;
+  if (state.bundle) {
+    const auto node = std::ranges::find(state.bundle->nodes, self_, &FleetNode::id);
+    if (node != state.bundle->nodes.end()) tickets = list_neighbor_tickets(*state.bundle, *node);
+  }
+  const std::scoped_lock lock(mutex_);
+  release_ = state.release;
+  ticket_server_.set_tickets(tickets);
+}
+
+void GatewayExtension::handle_unkeyed_frame(MonotonicTime now, ByteView frame) {
+  const std::scoped_lock lock(mutex_);
+  ticket_server_.answer_request(now, frame, *radio_);
+}
+
+SharedBytes GatewayExtension::read_chunk(std::uint64_t serial, std::uint32_t chunk_index) {
+  const std::scoped_lock lock(mutex_);
+  if (!release_ || release_->manifest.serial != serial || chunk_index >= release_->manifest.count_chunks()) return {};
+  return release_->image.slice(chunk_index * kChunkBytes, release_->manifest.get_chunk_bytes(chunk_index));
+}
+
+}  // namespace ridgeline

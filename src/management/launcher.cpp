@@ -1,0 +1,26 @@
+#include "management/launcher.h"
+
+#include "management/image_file.h"
+
+namespace ridgeline {
+
+bool launch_release(FileSystem& file_system, std::string_view installed_version, ProgramTarget target,
+                    const std::function<std::optional<std::string>(const ReleaseProgram& program)>& run_program) {
+  TrialSlots slots(file_system, kReleaseSlotsFileName);
+  slots.set_base_digest(compute_short_hash(view_bytes(installed_version)));
+  slots.count_start();
+  const auto run_slot = [&](const TrialSlots::Slot& slot, std::optional<Duration> revert_timeout) {
+    const std::optional<ReleaseManifest> manifest = parse_manifest(slot.content);
+    std::optional<Bytes> bytes = manifest ? load_program(file_system, *manifest, target) : std::nullopt;
+    return bytes ? run_program({slot.serial, *std::move(bytes), revert_timeout}) : "its image is damaged";
+  };
+  const TrialSlots::State& state = slots.get_state();
+  if (state.trial) {
+    const std::optional<std::string> error = run_slot(*state.trial, state.revert_timeout);
+    if (!error) return true;
+    slots.revert_trial(*error);
+  }
+  return state.confirmed && !run_slot(*state.confirmed, std::nullopt);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,342 @@
+#include "management/rollout.h"
+
+#include "core/random.h"
+#include "management/channel_packets.h"
+
+namespace ridgeline {
+namespace {
+
+// A node that has not answered for this long carries no route, and holds up no wave.
+constexpr Duration kLivenessTimeout = 6s;
+// Exceeds a relay's telemetry interval, within which the mesh learns a new path to it.
+constexpr Duration kUnreachableTimeout = 35s;
+// A node's time to drain, to restart twice and to find its routes, on top of the revert timeout.
+constexpr Duration kRevertMargin = 20s;
+// A node remembers few calls, and anybody with the mesh key can replay its notification.
+constexpr Duration kMinPollInterval = 1s;
+// Further steps in quick succession probably have no effect, and wait for kMinPollInterval.
+constexpr int kMaxImmediateStepCount = 4;
+constexpr Duration kUnreachablePollInterval = 2 * kCallTimeout;
+// By then a restart has begun, and the call waits for the next boot.
+constexpr Duration kRestartPollInterval = 3s;
+constexpr Duration kRolloutPollInterval = 30s;
+constexpr Duration kIdlePollInterval = 600s;
+// A node with a crippling setting can still answer the first calls after its start, before traffic reaches it.
+constexpr Duration kMinFilesSoak = 10s;
+constexpr Duration kMaxFilesSoak = 60s;
+constexpr int kPollsPerRevertTimeout = 4;
+// A wave starts once nine in ten nodes are ready, or after this long.
+constexpr std::size_t kReadyPerPreparingCount = 9;
+constexpr Duration kMaxPreparationWait = 60s;
+// A rollout halts when more than one in this many of a role's nodes has failed. So one canary suffices.
+constexpr std::size_t kStartsPerFailure = 20;
+
+}  // namespace
+
+Rollout::Rollout(DesiredState state) { set_desired_state(std::move(state)); }
+
+void Rollout::set_desired_state(DesiredState state) {
+  std::vector<Entry> entries;
+  std::unordered_map<NodeId, std::uint32_t> indexes;
+  for (const FleetNode& node : state.bundle->nodes) {
+    const auto known = indexes_.find(node.id);
+    indexes[node.id] = entries.size();
+    entries.push_back(known == indexes_.end() ? Entry{} : std::move(entries_[known->second]));
+  }
+  entries_ = std::move(entries);
+  indexes_ = std::move(indexes);
+  state_ = std::move(state);
+  for (const Track track : {kFiles, kRelease}) {
+    const std::uint64_t release_serial = state_.release ? state_.release->manifest.serial : 0;
+    const std::uint64_t serial = track == kFiles ? state_.bundle->serial : release_serial;
+    if (tracks_[track].serial == serial) continue;
+    tracks_[track] = {serial};
+    is_rolling_out_ |= track == kRelease && serial != 0;
+    for (Entry& entry : entries_) {
+      entry.refusals[track].clear();
+      entry.is_stale |= !entry.status;
+      if (entry.wave_track == track) entry.order_deadline = kDistantPast;
+    }
+  }
+}
+
+void Rollout::set_gateway_live(GatewayId gateway, bool is_live) {
+  live_gateways_.erase(gateway);
+  if (is_live) live_gateways_.insert(gateway);
+}
+
+void Rollout::handle_notification(NodeId node) {
+  const auto index = indexes_.find(node);
+  if (index == indexes_.end()) return;
+  Entry& entry = entries_[index->second];
+  entry.is_stale = true;
+  // Ends the wait between the calls of an unreachable node.
+  if (entry.silence_time != kNever) entry.call_time = kDistantPast;
+}
+
+bool Rollout::is_running(std::uint32_t index, Track track) const {
+  const std::optional<NodeStatus>& status = entries_[index].status;
+  if (!status) return false;
+  // Installed files come without the neighbors' tickets.
+  return track == kFiles
+             ? status->files.running_serial != 0 && status->files_digest == state_.bundle->nodes[index].files_digest
+             : status->release.running_serial == tracks_[kRelease].serial;
+}
+
+bool Rollout::is_ready(std::uint32_t index, Track track) const {
+  const Entry& entry = entries_[index];
+  return entry.status && !entry.wave_track && entry.refusals[track].empty() && !is_running(index, track) &&
+         get_slot(*entry.status, track).staged_serial == tracks_[track].serial;
+}
+
+bool Rollout::is_live(MonotonicTime now, std::uint32_t index) const {
+  const NodeId id = state_.bundle->nodes[index].id;
+  return id.role == Role::kGateway ? live_gateways_.contains(id.index)
+                                   : entries_[index].silence_time > now - kLivenessTimeout;
+}
+
+bool Rollout::is_lost(MonotonicTime now, const Entry& entry) const {
+  return entry.wave_track && entry.silence_time <= now - state_.bundle->settings.revert_timeout - kRevertMargin;
+}
+
+UpdateState Rollout::get_state(MonotonicTime now, std::uint32_t index, Track track) const {
+  const Entry& entry = entries_[index];
+  if (!entry.refusals[track].empty()) return UpdateState::kRefused;
+  if (entry.wave_track == track) return is_lost(now, entry) ? UpdateState::kUnreachable : UpdateState::kUpdating;
+  const bool is_on_trial = entry.status && get_slot(*entry.status, track).is_on_trial;
+  if (is_running(index, track) && !is_on_trial) return UpdateState::kCurrent;
+  if (entry.status && get_slot(*entry.status, track).reverted_serial == tracks_[track].serial)
+    return UpdateState::kReverted;
+  // Files that reload are not part of any wave, so a halt does not hold them back.
+  if (tracks_[track].is_halted && (track == kRelease || is_ready(index, track))) return UpdateState::kSkipped;
+  if (entry.silence_time <= now - kUnreachableTimeout) return UpdateState::kUnreachable;
+  const bool lacks_program = track == kRelease && entry.status && entry.status->image_serial == tracks_[track].serial &&
+                             !entry.status->has_program;
+  return lacks_program ? UpdateState::kSkipped : UpdateState::kUpdating;
+}
+
+RolloutProgress Rollout::get_progress(MonotonicTime now, Track track) const {
+  RolloutProgress progress{tracks_[track].serial, tracks_[track].is_halted, tracks_[track].wave_count};
+  for (std::uint32_t index = 0; progress.serial != 0 && index < entries_.size(); ++index) {
+    const NodeId id = state_.bundle->nodes[index].id;
+    if (id.role == Role::kGateway) continue;
+    const Entry& entry = entries_[index];
+    const UpdateState state = get_state(now, index, track);
+    if (state == UpdateState::kCurrent) {
+      ++progress.current_count;
+    } else {
+      progress.nodes.push_back(
+          {id, state,
+           state == UpdateState::kReverted ? get_slot(*entry.status, track).revert_reason : entry.refusals[track]});
+    }
+  }
+  return progress;
+}
+
+Rollout::Census Rollout::take_census(MonotonicTime now, Track track, Role role) const {
+  Census census;
+  for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+    if (state_.bundle->nodes[index].id.role != role) continue;
+    const Entry& entry = entries_[index];
+    const UpdateState state = get_state(now, index, track);
+    const bool is_in_wave = entry.wave_track == track;
+    if (state == UpdateState::kReverted ||
+        (is_in_wave && entry.wave_serial == tracks_[track].serial && is_lost(now, entry))) {
+      ++census.failed_count;
+    } else if (is_in_wave || (state == UpdateState::kCurrent &&
+                              get_slot(*entry.status, track).running_serial == tracks_[track].serial)) {
+      ++census.started_count;
+    } else if (state == UpdateState::kUpdating && is_live(now, index)) {
+      ++(is_ready(index, track) ? census.ready_count : census.preparing_count);
+    }
+  }
+  return census;
+}
+
+void Rollout::update_waves(MonotonicTime now) {
+  bool has_wave = false;
+  for (Entry& entry : entries_) {
+    // The order has not arrived, or the node's answer will show that it has.
+    if (entry.is_order_pending && now >= entry.order_deadline) {
+      entry.is_order_pending = false;
+      entry.wave_track.reset();
+    }
+    has_wave |= entry.wave_track && !is_lost(now, entry);
+  }
+  is_rolling_out_ = has_wave;
+  for (const Track track : {kFiles, kRelease}) {
+    TrackState& state = tracks_[track];
+    if (state.serial == 0) continue;
+    const Census relays = take_census(now, track, Role::kRelay);
+    const Census cameras = take_census(now, track, Role::kCamera);
+    for (const Census& census : {relays, cameras})
+      state.is_halted |= census.failed_count * kStartsPerFailure > census.started_count;
+    if (state.is_halted) continue;
+    is_rolling_out_ |= relays.ready_count + cameras.ready_count > 0 ||
+                       (track == kRelease && relays.preparing_count + cameras.preparing_count > 0);
+    has_wave = has_wave || start_wave(now, track, relays, cameras);
+  }
+}
+
+bool Rollout::start_wave(MonotonicTime now, Track track, const Census& relays, const Census& cameras) {
+  TrackState& state = tracks_[track];
+  const std::size_t ready_count = relays.ready_count + cameras.ready_count;
+  state.ready_time = ready_count == 0 ? kNever : std::min(state.ready_time, now);
+  if (ready_count == 0) return false;
+  const auto get_stage = [&](Role role) {
+    return state.proven_roles.contains(role) ? RolloutStage::kProven : RolloutStage::kCanaries;
+  };
+  const RolloutStage relay_stage = get_stage(Role::kRelay);
+  // A relay's failure costs no picture, so cameras wait for the relays' canaries.
+  const bool is_first_wave = relay_stage == RolloutStage::kCanaries && relays.ready_count + relays.preparing_count > 0;
+  const bool is_overdue = now - state.ready_time >= kMaxPreparationWait;
+  // Canaries run while the others still fetch the image. A node that has not answered yet may be dark.
+  const bool is_prepared =
+      is_first_wave && track == kRelease
+          ? relays.ready_count * kReadyPerPreparingCount >= relays.preparing_count && relays.ready_count > 0
+          : ready_count + relays.started_count + cameras.started_count >=
+                kReadyPerPreparingCount * (relays.preparing_count + cameras.preparing_count);
+  if (!is_prepared && !is_overdue) return false;
+
+  std::vector<WaveMember> members;
+  for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+    const bool is_known = entries_[index].status || state_.bundle->nodes[index].id.role != Role::kRelay;
+    members.push_back({is_known && is_live(now, index), is_ready(index, track)});
+  }
+  const RolloutStage camera_stage =
+      is_first_wave && relays.ready_count > 0 ? RolloutStage::kWaiting : get_stage(Role::kCamera);
+  for (const std::uint32_t index :
+       plan_wave(*state_.bundle, members, relay_stage, camera_stage, mix_seed(state.serial, ++state.wave_count))) {
+    Entry& entry = entries_[index];
+    entry.wave_track = track;
+    entry.wave_serial = state.serial;
+    entry.is_order_pending = true;
+    entry.order_deadline = now + kLivenessTimeout;
+  }
+  state.ready_time = kNever;
+  return true;
+}
+
+bool Rollout::add_files_steps(MonotonicTime now, std::uint32_t index, SyncRequest& request) const {
+  const Entry& entry = entries_[index];
+  const SlotStatus& files = entry.status->files;
+  const std::uint64_t serial = tracks_[kFiles].serial;
+  if (!entry.refusals[kFiles].empty()) return false;
+  if (files.is_on_trial) {
+    if (entry.status->uptime + (now - entry.status_time) < request.files_soak) return false;
+    request.confirmed_files_serial = files.running_serial;
+  } else if (entry.wave_track == kFiles && entry.is_order_pending) {
+    request.activated_files_serial = entry.wave_serial;
+  } else if (!is_running(index, kFiles) && files.staged_serial != serial && files.reverted_serial != serial) {
+    request.files = state_.bundle->nodes[index].files;
+    request.tickets = list_neighbor_tickets(*state_.bundle, state_.bundle->nodes[index]);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+bool Rollout::add_release_steps(MonotonicTime now, std::uint32_t index, SyncRequest& request) const {
+  const Entry& entry = entries_[index];
+  const NodeStatus& status = *entry.status;
+  const TrackState& state = tracks_[kRelease];
+  if (status.release.is_on_trial && (state.is_halted || !is_running(index, kRelease))) {
+    request.reverted_release_serial = status.release.running_serial;
+    return true;
+  }
+  if (state.serial == 0 || state.is_halted || !entry.refusals[kRelease].empty()) return false;
+  // A node that runs the release still passes it on.
+  if (status.image_serial != state.serial) request.manifest = state_.release->signed_manifest;
+  if (entry.wave_track == kRelease && entry.is_order_pending) request.activated_release_serial = entry.wave_serial;
+  if (status.release.is_on_trial && status.uptime + (now - entry.status_time) >= request.release_soak)
+    request.confirmed_release_serial = state.serial;
+  return request.manifest || request.activated_release_serial != 0 || request.confirmed_release_serial != 0;
+}
+
+Duration Rollout::get_poll_interval(const Entry& entry) const {
+  if (entry.is_stale) return kMinPollInterval;
+  if (!entry.status) return kIdlePollInterval;
+  if (entry.status->is_restarting) return kRestartPollInterval;
+  const Duration interval = is_rolling_out_ ? kRolloutPollInterval : kIdlePollInterval;
+  if (!entry.status->files.is_on_trial && !entry.status->release.is_on_trial) return interval;
+  return std::min(interval, state_.bundle->settings.revert_timeout / kPollsPerRevertTimeout);
+}
+
+std::optional<SyncRequest> Rollout::make_request(MonotonicTime now, std::uint32_t index) const {
+  const Entry& entry = entries_[index];
+  const Duration wait = now - entry.call_time;
+  if (entry.is_in_call || state_.bundle->nodes[index].id.role == Role::kGateway) return std::nullopt;
+  if (entry.silence_time <= now - kUnreachableTimeout && !entry.wave_track && wait < kUnreachablePollInterval)
+    return std::nullopt;
+  const ManagementSettings& settings = state_.bundle->settings;
+  SyncRequest request{.revert_timeout = settings.revert_timeout,
+                      .is_rolling_out = is_rolling_out_,
+                      .files_soak = std::clamp(settings.soak, kMinFilesSoak, kMaxFilesSoak),
+                      .release_soak = settings.soak};
+  // A node that has not answered lately may have another state, and its path may carry little.
+  if (!entry.status || entry.silence_time != kNever || entry.status->is_restarting ||
+      (entry.step_count >= kMaxImmediateStepCount && wait < kMinPollInterval)) {
+    return wait >= get_poll_interval(entry) ? std::optional(request) : std::nullopt;
+  }
+  const bool has_files_step = add_files_steps(now, index, request);
+  const bool has_step = add_release_steps(now, index, request) || has_files_step;
+  return has_step || wait >= get_poll_interval(entry) ? std::optional(std::move(request)) : std::nullopt;
+}
+
+std::optional<std::pair<NodeId, SyncRequest>> Rollout::take_due_call(MonotonicTime now) {
+  for (std::size_t count = 0; count < entries_.size(); ++count) {
+    const std::uint32_t index = next_index_ = (next_index_ + 1) % entries_.size();
+    std::optional<SyncRequest> request = make_request(now, index);
+    if (!request) continue;
+    Entry& entry = entries_[index];
+    entry.is_stale = false;
+    entry.is_in_call = true;
+    entry.has_sent_order = request->activated_files_serial != 0 || request->activated_release_serial != 0;
+    entry.step_count = now - entry.call_time > 2 * kMinPollInterval ? 1 : entry.step_count + 1;
+    entry.call_time = now;
+    entry.silence_time = std::min(entry.silence_time, now);
+    entry.called_serials = {tracks_[kFiles].serial, tracks_[kRelease].serial};
+    return std::pair(state_.bundle->nodes[index].id, *std::move(request));
+  }
+  return std::nullopt;
+}
+
+void Rollout::finish_call(MonotonicTime now, NodeId node, const std::optional<OperationResponse>& response) {
+  const auto index = indexes_.find(node);
+  if (index == indexes_.end()) return;
+  Entry& entry = entries_[index->second];
+  entry.is_in_call = false;
+  entry.is_stale |= !response;
+  if (!response) return;
+  entry.silence_time = kNever;
+  const auto* const status = std::get_if<NodeStatus>(&*response);
+  const auto* const error = std::get_if<OperationError>(&*response);
+  if (status == nullptr) {
+    entry = {.is_stale = false, .call_time = entry.call_time};
+    entry.refusals.fill(error != nullptr ? error->message : "the node's response has an unknown format");
+    return;
+  }
+  if (!entry.status) entry.refusals = {};
+  entry.status = *status;
+  entry.status_time = now;
+  entry.is_order_pending &= !entry.has_sent_order;
+  for (const Track track : {kFiles, kRelease}) {
+    const SlotStatus& slot = get_slot(*status, track);
+    if (!slot.refusal.empty() && entry.called_serials[track] == tracks_[track].serial)
+      entry.refusals[track] = slot.refusal;
+    // Any node that runs a release has restarted into it.
+    if (is_running(index->second, track) && !slot.is_on_trial && (track == kRelease || entry.wave_track == track))
+      tracks_[track].proven_roles.insert(node.role);
+  }
+  if (status->release.is_on_trial) {
+    entry.wave_track = kRelease;
+    entry.wave_serial = status->release.running_serial;
+    entry.is_order_pending = false;
+  } else if (status->is_restarting && !entry.wave_track) {
+    entry.wave_track = status->files.staged_serial == 0 && !is_running(index->second, kFiles) ? kFiles : kRelease;
+  } else if (!status->is_restarting && !status->files.is_on_trial && !entry.is_order_pending) {
+    entry.wave_track.reset();
+  }
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "management/desired_state.h"
+#include "management/fleet_progress.h"
+#include "management/operations.h"
+#include "management/wave_planner.h"
+
+namespace ridgeline {
+
+// Decides what each node must be told, from the desired state and the nodes' answers alone. So it keeps no queue of
+// commands: a node that was dark gets what is current, and another gateway can take over at any time.
+class Rollout {
+ public:
+  // Requires state.bundle.
+  explicit Rollout(DesiredState state);
+
+  // Keeps what is known of the nodes that remain. Requires state.bundle.
+  void set_desired_state(DesiredState state);
+  void set_gateway_live(GatewayId gateway, bool is_live);
+  void handle_notification(NodeId node);
+
+  // Halts, or starts the next wave.
+  void update_waves(MonotonicTime now);
+  // Returns the request for a node that is due a call, in turn. The caller must report its end.
+  std::optional<std::pair<NodeId, SyncRequest>> take_due_call(MonotonicTime now);
+  // `response` is empty if the node has not answered.
+  void finish_call(MonotonicTime now, NodeId node, const std::optional<OperationResponse>& response);
+
+  [[nodiscard]] RolloutProgress get_files_progress(MonotonicTime now) const { return get_progress(now, kFiles); }
+  [[nodiscard]] RolloutProgress get_release_progress(MonotonicTime now) const { return get_progress(now, kRelease); }
+
+ private:
+  // In the order of their waves' priority.
+  enum Track : std::uint8_t { kFiles, kRelease, kTrackCount };
+
+  struct Entry {
+    std::optional<NodeStatus> status;
+    MonotonicTime status_time = kDistantPast;
+    // The node has asked for a call, or its last call has failed.
+    bool is_stale = true;
+    bool is_in_call = false;
+    MonotonicTime call_time = kDistantPast;
+    // When the first call began that the node has not answered, or kNever.
+    MonotonicTime silence_time = kNever;
+    // The serials of the last call, to which a refusal applies.
+    std::array<std::uint64_t, kTrackCount> called_serials{};
+    std::array<std::string, kTrackCount> refusals;
+    // From its order to restart until that trial has ended.
+    std::optional<Track> wave_track;
+    std::uint64_t wave_serial = 0;
+    // The node has not answered that order yet. It lapses at the deadline.
+    bool is_order_pending = false;
+    bool has_sent_order = false;
+    // The calls since the last pause between them.
+    int step_count = 0;
+    MonotonicTime order_deadline = kDistantPast;
+  };
+  struct TrackState {
+    std::uint64_t serial = 0;
+    bool is_halted = false;
+    std::uint32_t wave_count = 0;
+    // Since when a wave could have started, but for nodes that are not ready yet. Otherwise kNever.
+    MonotonicTime ready_time = kNever;
+    // The roles of which a node has restarted with success.
+    std::set<Role> proven_roles;
+  };
+  // Of one role.
+  struct Census {
+    std::size_t preparing_count = 0;
+    std::size_t ready_count = 0;
+    std::size_t started_count = 0;
+    std::size_t failed_count = 0;
+  };
+
+  [[nodiscard]] static const SlotStatus& get_slot(const NodeStatus& status, Track track) {
+    return track == kFiles ? status.files : status.release;
+  }
+  // Confirmed or on trial.
+  [[nodiscard]] bool is_running(std::uint32_t index, Track track) const;
+  [[nodiscard]] bool is_ready(std::uint32_t index, Track track) const;
+  [[nodiscard]] bool is_live(MonotonicTime now, std::uint32_t index) const;
+  // It has restarted in a wave, and has not answered even after it should have reverted.
+  [[nodiscard]] bool is_lost(MonotonicTime now, const Entry& entry) const;
+  [[nodiscard]] UpdateState get_state(MonotonicTime now, std::uint32_t index, Track track) const;
+  [[nodiscard]] RolloutProgress get_progress(MonotonicTime now, Track track) const;
+  [[nodiscard]] Census take_census(MonotonicTime now, Track track, Role role) const;
+  // Returns false if no wave is due.
+  bool start_wave(MonotonicTime now, Track track, const Census& relays, const Census& cameras);
+  // Both return whether they have added a step.
+  bool add_files_steps(MonotonicTime now, std::uint32_t index, SyncRequest& request) const;
+  bool add_release_steps(MonotonicTime now, std::uint32_t index, SyncRequest& request) const;
+  [[nodiscard]] Duration get_poll_interval(const Entry& entry) const;
+  [[nodiscard]] std::optional<SyncRequest> make_request(MonotonicTime now, std::uint32_t index) const;
+
+  DesiredState state_;
+  // Indexed like the bundle's nodes.
+  std::vector<Entry> entries_;
+  std::unordered_map<NodeId, std::uint32_t> indexes_;
+  std::set<GatewayId> live_gateways_;
+  std::array<TrackState, kTrackCount> tracks_;
+  // Some node has yet to restart, or is on trial after a restart.
+  bool is_rolling_out_ = false;
+  std::uint32_t next_index_ = 0;
+};
+
+}  // namespace ridgeline

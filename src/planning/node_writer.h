@@ -1,0 +1,55 @@
+#pragma once
+
+#include "planning/network_map.h"
+#include "planning/pending_actions.h"
+
+namespace ridgeline {
+
+// Writes each node's node.toml and keys.toml. What lists every site or camera is formatted and compared once, so the
+// time grows with the number of sites, and not with its product with the number of gateways.
+class NodeWriter {
+ public:
+  using ChangeRecorder = std::function<void(NodeId id, const PendingAction& change)>;
+
+  // The references must outlive the writer.
+  NodeWriter(const Plan& plan, const Registry& registry, const NetworkMap& network, HttpDirectory accounts,
+             std::filesystem::path output_directory);
+
+  // Indexed like plan.sites, and empty for wired nodes.
+  [[nodiscard]] const std::vector<NodeConfigText>& get_radio_texts() const { return radio_texts_; }
+  // Calls `record_change` for every node before it writes its files, so that an interrupted run loses no action.
+  void write_nodes(const std::function<bool(NodeId)>& was_registered, const ChangeRecorder& record_change);
+
+ private:
+  struct KeysChange {
+    std::string before;
+    std::string after;
+    bool needs_restart = false;
+    bool has_revocation = false;
+  };
+
+  [[nodiscard]] NodeConfig make_config(const PlannedSite& site) const;
+  [[nodiscard]] Position compute_position(const PlannedSite& site) const;
+  void add_radio(const PlannedSite& site, NodeConfig& config) const;
+  void add_gateway(NodeConfig& config) const;
+  [[nodiscard]] NodeConfigText format_files(const PlannedSite& site) const;
+  [[nodiscard]] std::filesystem::path get_directory(NodeId id) const;
+  // Reuses `last_keys_change` if it is the same change, and otherwise replaces it.
+  [[nodiscard]] PendingAction compare_files(NodeId id, const NodeConfigText& text, bool was_registered,
+                                            KeysChange& last_keys_change) const;
+  void write_files(NodeId id, const NodeConfigText& text) const;
+
+  const Plan& plan_;
+  const Registry& registry_;
+  const NetworkMap& network_;
+  std::filesystem::path output_directory_;
+  // Without the sites.
+  HttpDirectory http_directory_;
+  std::set<NodeId> retired_nodes_;
+  std::string sites_text_;
+  std::string placement_text_;
+  std::string camera_keys_text_;
+  std::vector<NodeConfigText> radio_texts_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,79 @@
+// Whole operations through real gateways, relays and camera nodes, in virtual time.
+#include <gmock/gmock.h>
+
+#include "scenarios/scenario_run.h"
+
+namespace ridgeline {
+namespace {
+
+constexpr const char* kManagement = "[management]\nsoak_s = 3\nrevert_timeout_s = 10\n";
+
+constexpr const char* kChain = R"(
+    warmup_s = 5
+    topology = {layout = "chain", hop_count = 12, camera_count = 1, gateway_count = 1}
+    radio.loss = [0.2, 0.2]
+    video.bitrate_kbit_s = 200
+    viewers = {count = 1, cameras_per_viewer = 1}
+    )";
+
+std::string make_operation(std::string_view action, double start_s, std::string_view keys = "") {
+  return fmt::format("[[event]]\nat_s = {}\naction = '{}'\n{}\n", start_s, action, keys);
+}
+
+ScenarioRun run_fleet(const std::string& map, int duration_s, const std::string& events) {
+  return ScenarioRun(map + kManagement + events,
+                     {fmt::format("duration_s={}", duration_s), "video.bitrate_kbit_s=200"});
+}
+
+TEST(FleetTest, ARotationLosesNoVideo) {
+  const ScenarioRun run = run_fleet(kSmallValley, 20, make_operation("rotate_mesh_key", 3));
+  EXPECT_EQ(run.get_figure("/management/unreached_node_count"), 0);
+  EXPECT_LT(run.get_figure("/management/completion_ms"), 15'000);
+  EXPECT_GT(run.get_figure("/viewable_ratio_min"), 0.999);
+}
+
+// Each hop rejoins after the one before it, which can exceed the 5 s of promise 5 (known issue 415).
+TEST(FleetTest, EveryNodeBehindADarkRelayCatchesUpAfterARotation) {
+  const TemporaryDirectory directory;
+  const std::string events = make_event("kill", "relay:5", 1, "duration_s = 60") + make_operation("rotate_mesh_key", 3);
+  const auto report =
+      run_simulation(parse_scenario(std::string(kChain) + kManagement + events, "scenario.toml", {"duration_s=90"}),
+                     {directory.get_path(), 1});
+  EXPECT_EQ(report["management"]["unreached_node_count"], 0);
+  EXPECT_EQ(report["management"]["reverted_node_count"], 0);
+  EXPECT_LT(report["longest_freeze_ms"], 20'000);
+  EXPECT_EQ(report["saved_ratio"], 1);
+}
+
+TEST(FleetTest, ABrokenReleaseStopsAtItsCanaryAndAGoodOneFollows) {
+  const ScenarioRun run = run_fleet(kSmallValley, 100,
+                                    make_operation("roll_out", 3, "size_mib = 0.5\nis_broken = true") +
+                                        make_operation("roll_out", 35, "size_mib = 0.5"));
+  EXPECT_EQ(run.get_figure("/management/unreached_node_count"), 0);
+  EXPECT_EQ(run.get_figure("/management/reverted_node_count"), 1);
+  EXPECT_LT(run.get_figure("/management/operations/0/completion_ms"), 30'000);
+  EXPECT_THAT(run.get_figure("/management/operations/1/max_received_ratio"),
+              testing::AllOf(testing::Ge(1), testing::Le(1.3)));
+  EXPECT_GT(run.get_figure("/viewable_ratio"), 0.97);
+}
+
+TEST(FleetTest, AReleaseCrossesTwelveLossyHopsDespitePowerLosses) {
+  std::string events = make_operation("roll_out", 1, "size_mib = 1");
+  for (const double start_s : {3, 9, 17, 23})
+    events += make_event("power_loss", "random_relays:2", start_s, "duration_s = 1");
+  const ScenarioRun run = run_fleet(kChain, 90, events);
+  EXPECT_EQ(run.get_figure("/management/unreached_node_count"), 0);
+  EXPECT_EQ(run.get_figure("/management/reverted_node_count"), 0);
+}
+
+TEST(FleetTest, AnotherGatewayFinishesTheOperationsOfOneThatFails) {
+  const ScenarioRun run =
+      run_fleet(kSmallValley, 190,
+                make_operation("apply_settings", 1) + make_operation("roll_out", 2, "size_mib = 0.2") +
+                    make_event("kill", "gateway:0", 14, "duration_s = 30"));
+  EXPECT_EQ(run.get_figure("/management/unreached_node_count"), 0);
+  EXPECT_EQ(run.get_figure("/management/reverted_node_count"), 0);
+}
+
+}  // namespace
+}  // namespace ridgeline
