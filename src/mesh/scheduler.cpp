@@ -16,6 +16,11 @@ constexpr Duration kMaxLateVideoAge = 8s;
 // slow radio's first second.
 constexpr Duration kMaxRepeatedPacketWait = 250ms;
 constexpr Duration kExpiryInterval = 50ms;
+// In a queue that drains by itself, whole bids would make the lowest wait many times as long as the mean, and their
+// blocks late or overtaken. So bids count by this weight, which rises to 1 between these two standing delays.
+constexpr double kMinBidWeight = 0.05;
+constexpr Duration kMinOverloadDelay = 200ms;
+constexpr Duration kFullOverloadDelay = 500ms;
 // Longer than most fades.
 constexpr Duration kRateSmoothingTime = 300ms;
 
@@ -28,11 +33,11 @@ bool is_backfill(const Packet& packet) { return packet.header.kind == PacketKind
 std::size_t count_delaying_bytes(const Packet& packet) { return is_backfill(packet) ? 0 : packet.get_airtime_bytes(); }
 
 // Watched video differs from the rest only by its bids. The other classes are further apart than any packet's age.
-MonotonicTime compute_rank(const Packet& packet) {
+MonotonicTime compute_rank(const Packet& packet, double bid_weight) {
   if (packet.header.kind == PacketKind::kManagementReply) return packet.origin_time + kManagementYieldTime;
   TrafficClass traffic_class = classify_packet(packet.header);
   if (traffic_class == TrafficClass::kWatched) traffic_class = TrafficClass::kLive;
-  return packet.origin_time - packet.header.bid +
+  return packet.origin_time - from_seconds(bid_weight * to_seconds(packet.header.bid)) +
          (static_cast<int>(traffic_class) - static_cast<int>(TrafficClass::kLive)) * 1min;
 }
 
@@ -54,13 +59,15 @@ std::size_t Scheduler::drop_packets(MonotonicTime now, const Predicate& should_d
   return previous_count - packet_count_;
 }
 
+Scheduler::Scheduler() : bid_weight_(kMinBidWeight) {}
+
 void Scheduler::push(MonotonicTime now, PacketPointer packet) {
   auto destination = std::ranges::find(destinations_, packet->header.gateway, &Destination::gateway);
   if (destination == destinations_.end()) destination = destinations_.insert(destination, {packet->header.gateway});
   ++packet_count_;
   airtime_bytes_ += count_delaying_bytes(*packet);
   if (is_backfill(*packet) && backfill_count_++ == 0) backfill_push_time_ = now;
-  const MonotonicTime rank = compute_rank(*packet);
+  const MonotonicTime rank = compute_rank(*packet, bid_weight_);
   destination->heap.push_back({rank, arrival_count_++, std::move(packet), now});
   std::ranges::push_heap(destination->heap, is_later);
   if (packet_count_ > kCapacity) drop_last_packets(now);
@@ -90,9 +97,21 @@ PacketPointer Scheduler::pop_first(Destination& destination) {
   return packet;
 }
 
+// The caller restores the heaps.
+void Scheduler::update_bid_weight() {
+  const double overload =
+      to_seconds(live_queue_.get_delay() - kMinOverloadDelay) / to_seconds(kFullOverloadDelay - kMinOverloadDelay);
+  const double weight = std::clamp(overload, kMinBidWeight, 1.0);
+  if (std::exchange(bid_weight_, weight) == weight) return;
+  for (Destination& destination : destinations_) {
+    for (Entry& entry : destination.heap) entry.rank = compute_rank(*entry.packet, weight);
+  }
+}
+
 void Scheduler::drop_expired_packets(MonotonicTime now, bool keeps_late_video) {
   if (empty() || now < expiry_time_) return;
   expiry_time_ = now + kExpiryInterval;
+  update_bid_weight();
   expired_count_ += drop_packets(now, [&](const Entry& entry) {
     const Packet& packet = *entry.packet;
     const bool is_repeated =

@@ -16,6 +16,8 @@ class Scheduler {
   // About a second of a fast radio.
   static constexpr std::size_t kCapacity = 8192;
 
+  Scheduler();
+
   // A full scheduler drops the packets that would leave last.
   void push(MonotonicTime now, PacketPointer packet);
   // If `keeps_late_video`, a block that is too late to be shown may still be decoded and saved.
@@ -61,8 +63,10 @@ class Scheduler {
   template <typename Predicate>
   std::size_t drop_packets(MonotonicTime now, const Predicate& should_drop);
   void drop_last_packets(MonotonicTime now);
+  void update_bid_weight();
 
   std::vector<Destination> destinations_;
+  double bid_weight_;
   std::size_t packet_count_ = 0;
   std::size_t airtime_bytes_ = 0;
   std::size_t backfill_count_ = 0;
