@@ -10,8 +10,6 @@ constexpr std::size_t kMaxUnprotectedFrameCount = 4;
 constexpr Duration kBlockedRetryInterval = 20ms;
 // A block that is this long gets the mark if any of its packets were dropped.
 constexpr Duration kCongestionMarkDuration = 500ms;
-// A node with a higher price has no airtime to spare for a second copy.
-constexpr Duration kMaxCopyPrice = 15ms;
 constexpr double kMaxSpareUtilization = 0.8;
 // With rarer beacons, a link would stay down long after its radio has recovered.
 constexpr Duration kMaxNodeDelay = 100ms;
@@ -163,7 +161,7 @@ bool Forwarder::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
   while (packets.size() < max_count) {
     const Packet* const next = scheduler_.peek(gateway);
     // The draw holds for another packet unless that one's own detours rule it out.
-    if (!packets.empty() && (!next || next->previous_hop == neighbor.id || next->avoided_hop == neighbor.id ||
+    if (!packets.empty() && (!next || next->previous_hop == neighbor.id ||
                              (hop.is_detour && next->header.detour_count == kMaxDetourCount))) {
       break;
     }
@@ -173,22 +171,10 @@ bool Forwarder::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
     packet->header.detour_count += hop.is_detour ? 1 : 0;
     counters_.detoured += hop.is_detour ? 1 : 0;
     packet->header.is_congested |= is_congested;
-    packet->avoided_hop.reset();
-    if (needs_second_copy(*packet, hop)) {
-      packet->avoided_hop = neighbor.id;
-      links_.get_retries().push_back(packet);
-    }
     packets.push_back(std::move(packet));
   }
   links_.send_aggregate(now, neighbor, {packets.data(), packets.size()}, hop.is_sole_link);
   return true;
-}
-
-// Each loss on a link with a long timeout takes so long to detect that a third one would make the packet's block late.
-bool Forwarder::needs_second_copy(const Packet& packet, const Router::NextHop& hop) const {
-  return packet.transmission_count == 2 && link_retry_limit_ < 0 && !hop.is_sole_link &&
-         packet.header.kind == PacketKind::kVideo && hop.neighbor->sender.has_long_timeout() &&
-         load_.get_price() < kMaxCopyPrice;
 }
 
 // Any gateway can decode video. The other kinds are meant for one gateway.

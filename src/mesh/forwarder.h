@@ -42,7 +42,6 @@ class Forwarder {
   Neighbor* find_feedback_hop(Packet& packet);
   // Returns false if the packets for `gateway` must wait.
   bool send_to_next_hop(MonotonicTime now, GatewayId gateway);
-  [[nodiscard]] bool needs_second_copy(const Packet& packet, const Router::NextHop& hop) const;
   bool redirect_packet(MonotonicTime now, GatewayId gateway);
 
   NodeId self_;

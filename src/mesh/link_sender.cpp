@@ -8,22 +8,19 @@ constexpr Duration kMaxSparePrice = 15ms;
 constexpr Duration kMaxSpareCpuDelay = 7ms;
 constexpr Duration kMaxCheapFrameAirtime = 4ms;
 // A packet is resent after this many timeouts that show its loss, and after the last count even without budget.
-constexpr int kUrgentTimeoutCount = 1;
+constexpr int kDelayedTimeoutCount = 1;
 constexpr int kRelaxedTimeoutCount = 2;
 constexpr int kCongestedTimeoutCount = 3;
 constexpr int kMaxTimeoutCount = 12;
 constexpr double kMinReceptionRate = 0.5;
-// The counts fall with a packet's slack: what is left of the wait that it may accumulate on its route, before its block
-// risks being overtaken. One loss may use only a part of that.
-constexpr Duration kMaxRouteWait = 250ms;
-constexpr int kInverseSlackShare = 4;
 // An essential packet that needs more transmissions is on links that also lose most probes, so it waits for none.
 constexpr int kMaxProbedTransmissions = 2;
 // Where a higher share of the missing acks had been lost themselves, a timeout says little.
 constexpr double kMaxAckLossShare = 0.2;
-// A copy of an ack saves a probe's round trip, and costs two wake-ups and channel accesses. That pays for urgent
-// packets that have already waited this long, on a radio with a lower access time.
-constexpr Duration kMinAckCopyWait = 25ms;
+// An urgent packet that has waited this long has lost time already. A younger one's duplicate would cross more links.
+constexpr Duration kMinDelayedPacketAge = 25ms;
+// A copy of an ack saves a probe's round trip, and costs two wake-ups and channel accesses. That pays for delayed
+// packets, on a radio with a lower access time.
 constexpr Duration kMaxAckCopyAccessTime = 50us;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
 constexpr Duration kMaxAckDelay = 45ms;
@@ -43,6 +40,10 @@ constexpr int kInverseStallBackoff = 2;
 // A withdrawn route takes far longer to return than its link. This keeps a dead neighbor's detection below 2 s.
 constexpr Duration kMaxLinkTimeoutExtension = 1s;
 
+bool is_delayed(MonotonicTime now, const Packet& packet) {
+  return packet.is_urgent() && now - packet.origin_time >= kMinDelayedPacketAge;
+}
+
 }  // namespace
 
 bool LinkSender::NodeState::is_short_of_cpu_time() const { return cpu_delay > kMaxSpareCpuDelay; }
@@ -51,16 +52,11 @@ LinkSender::LinkSender(ChannelScheduler& channel, NodeState& node) : channel_(&c
   model_.assume_frame_airtime(channel.get_frame_airtime());
 }
 
-// A link that has been idle has no recent round trips, so the waits of its radio and its route count as well. Where
-// frames are expensive, a first timeout causes only a probe, and the usual margin would add hundreds of milliseconds.
+// A link that has been idle has no recent round trips, so the waits of its radio and its route count as well.
 Duration LinkSender::get_timeout() const {
-  const Duration timeout = are_frames_cheap() ? model_.get_timeout() : model_.get_short_timeout();
-  return std::min(kMaxTimeout, std::max({timeout, model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait(),
-                                         kTimeoutPerCpuDelay * node_.cpu_delay}));
-}
-
-bool LinkSender::has_long_timeout() const {
-  return has_spare_capacity() && kInverseSlackShare * get_timeout() > kMaxRouteWait;
+  return std::min(kMaxTimeout,
+                  std::max({model_.get_timeout(), model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait(),
+                            kTimeoutPerCpuDelay * node_.cpu_delay}));
 }
 
 bool LinkSender::are_frames_cheap() const {
@@ -86,9 +82,7 @@ bool LinkSender::needs_ack_copy(MonotonicTime now, std::span<const PacketPointer
   if (!node_.has_retries || channel_->get_meter().get_access_time() > kMaxAckCopyAccessTime) return false;
   if (is_silent()) return are_frames_cheap();
   return has_spare_capacity() && model_.get_ack_loss_share() > kMaxAckLossShare &&
-         std::ranges::any_of(packets, [&](const PacketPointer& packet) {
-           return packet->is_urgent() && now - packet->origin_time >= kMinAckCopyWait;
-         });
+         std::ranges::any_of(packets, [&](const PacketPointer& packet) { return is_delayed(now, *packet); });
 }
 
 AckRequest LinkSender::make_data_request() const {
@@ -234,6 +228,20 @@ void LinkSender::handle_timeout(MonotonicTime now) {
   abandoned_count_ = 0;
 }
 
+// Load only raises the count.
+int LinkSender::compute_required_timeout_count(MonotonicTime now, const SentFrame& frame) const {
+  if (!are_frames_cheap()) return kCongestedTimeoutCount;
+  // The lossier the link, the less an unanswered probe shows.
+  if (!has_spare_capacity())
+    return static_cast<int>(kCongestedTimeoutCount /
+                            std::max(model_.get_estimate(now).reception_rate, kMinReceptionRate));
+  const Packet& packet = *frame.packet;
+  if (frame.is_sole_link || (packet.is_essential() && packet.transmission_count > kMaxProbedTransmissions)) return 0;
+  // A radio that retries stalls in each fade, and the acks for its other links wait behind that.
+  const int stall_count = channel_->get_meter().get_retry_weight() < kMaxRetryWeight ? 0 : 1;
+  return (is_delayed(now, packet) ? kDelayedTimeoutCount : kRelaxedTimeoutCount) + stall_count;
+}
+
 // A timeout does not say whether the frame or its ack was lost, and a needless resend takes airtime all the way to the
 // gateway. An unanswered probe does show a fade toward the neighbor, since its answer returns on two paths.
 bool LinkSender::should_resend(MonotonicTime now, const SentFrame& frame, Duration timeout) {
@@ -245,18 +253,7 @@ bool LinkSender::should_resend(MonotonicTime now, const SentFrame& frame, Durati
   const auto timeout_count = static_cast<int>(
       std::min<std::int64_t>((now - frame.get_departure_time()) / timeout, loss_detector_.get_probe_count() + 1));
   if (timeout_count == 0) return false;
-  // The lossier the link, the less an unanswered probe shows. Where frames are expensive, timeouts are too long for
-  // more.
-  const double reception_rate =
-      are_frames_cheap() ? std::max(model_.get_estimate(now).reception_rate, kMinReceptionRate) : 1;
-  auto required_count = static_cast<int>(kCongestedTimeoutCount / reception_rate);
-  if (has_spare_capacity()) {
-    const bool keeps_failing = packet.is_essential() && packet.transmission_count > kMaxProbedTransmissions;
-    const Duration slack = keeps_failing ? 0us : kMaxRouteWait - (now - packet.origin_time);
-    required_count = std::min(packet.is_urgent() ? kUrgentTimeoutCount : kRelaxedTimeoutCount,
-                              static_cast<int>(slack / (kInverseSlackShare * timeout)));
-  }
-  return timeout_count - (frame.is_timeout_conclusive ? 0 : 1) >= required_count &&
+  return timeout_count - (frame.is_timeout_conclusive ? 0 : 1) >= compute_required_timeout_count(now, frame) &&
          (timeout_count >= kMaxTimeoutCount || node_.resend_budget.take_token(packet.is_essential()));
 }
 

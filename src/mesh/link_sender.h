@@ -59,8 +59,6 @@ class LinkSender {
   [[nodiscard]] Duration get_base_round_trip() const { return model_.get_min_round_trip(); }
   // Neither airtime nor CPU time makes an extra frame expensive.
   [[nodiscard]] bool are_frames_cheap() const;
-  // A few losses in a row would make a block late, and the route has capacity to spare for resends.
-  [[nodiscard]] bool has_long_timeout() const;
   [[nodiscard]] LinkEstimate get_estimate(MonotonicTime now) const { return model_.get_estimate(now); }
   [[nodiscard]] LinkModel& get_model() { return model_; }
   [[nodiscard]] const LinkModel& get_model() const { return model_; }
@@ -127,6 +125,7 @@ class LinkSender {
   // When the ack of the oldest unacked aggregate is overdue.
   [[nodiscard]] MonotonicTime compute_ack_deadline() const;
   [[nodiscard]] Duration compute_min_probe_interval() const;
+  [[nodiscard]] int compute_required_timeout_count(MonotonicTime now, const SentFrame& frame) const;
   bool should_resend(MonotonicTime now, const SentFrame& frame, Duration timeout);
   void abandon_frame(SentFrame& frame);
 

@@ -34,8 +34,6 @@ struct Packet : boost::intrusive_ref_counter<Packet, boost::thread_unsafe_counte
   MonotonicTime origin_time;
   std::uint64_t digest = 0;
   NodeId previous_hop;
-  // A copy is on its way to this neighbor, so the next one should take another link.
-  std::optional<NodeId> avoided_hop;
   boost::container::static_vector<std::uint8_t, kMaxFrameBytes> payload;
 
   [[nodiscard]] ByteView get_payload() const { return {payload.data(), payload.size()}; }

@@ -41,8 +41,6 @@ constexpr double kTypicalReceptionRate = 0.9;
 constexpr double kBypassPriceWeight = 0.15;
 constexpr double kHalfDuplexBypassPriceWeight = 4;
 constexpr double kRepeatedBypassCost = 3;
-// A second copy on the same link is little better than a bypass.
-constexpr double kAvoidedCost = 9.2;
 // Keeps weights far above the least double.
 constexpr double kMaxCost = 100;
 // A neighbor whose route is not this much shorter than the one through this node would send a packet back.
@@ -346,7 +344,6 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet) {
         (candidate.is_nearer || (header.detour_count < kMaxDetourCount && neighbor.id != packet.previous_hop))) {
       double cost = is_greedy_ ? 0 : compute_link_cost(now, neighbor);
       if (!candidate.is_feasible) cost += kRepeatedBypassCost * header.detour_count;
-      if (neighbor.id == packet.avoided_hop) cost += kAvoidedCost;
       if (neighbor.sender.is_silent()) cost += kSilentCost;
       // The only way on may lead back through the node that sent this packet on a detour.
       if (neighbor.id == packet.previous_hop) cost += 2 * kSidewaysCost;

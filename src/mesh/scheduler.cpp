@@ -17,7 +17,7 @@ constexpr Duration kMaxLateVideoAge = 8s;
 constexpr Duration kMaxRepeatedPacketWait = 250ms;
 constexpr Duration kExpiryInterval = 50ms;
 // In a queue that drains by itself, whole bids would make the lowest wait many times as long as the mean, and their
-// blocks late or overtaken. So bids count by this weight, which rises to 1 between these two standing delays.
+// blocks late or overtaken. So main video's bids count by this weight, which rises to 1 between these standing delays.
 constexpr double kMinBidWeight = 0.05;
 constexpr Duration kMinOverloadDelay = 200ms;
 constexpr Duration kFullOverloadDelay = 500ms;
@@ -37,6 +37,7 @@ MonotonicTime compute_rank(const Packet& packet, double bid_weight) {
   if (packet.header.kind == PacketKind::kManagementReply) return packet.origin_time + kManagementYieldTime;
   TrafficClass traffic_class = classify_packet(packet.header);
   if (traffic_class == TrafficClass::kWatched) traffic_class = TrafficClass::kLive;
+  if (traffic_class != TrafficClass::kLive) bid_weight = 1;
   return packet.origin_time - from_seconds(bid_weight * to_seconds(packet.header.bid)) +
          (static_cast<int>(traffic_class) - static_cast<int>(TrafficClass::kLive)) * 1min;
 }

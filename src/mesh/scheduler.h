@@ -11,6 +11,7 @@ namespace ridgeline {
 // The packets that wait for the radio on their way to a gateway. Each gateway has queues of its own, because the next
 // hops toward one can be blocked while those toward another are not. Classes leave in strict order, and each class
 // oldest first, where a packet counts as older by its bid. So an excess of load falls on the lowest bids, which expire.
+// Without such an excess, the bids of main video count little.
 class Scheduler {
  public:
   // About a second of a fast radio.

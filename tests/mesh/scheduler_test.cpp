@@ -38,11 +38,26 @@ TEST(SchedulerTest, ListsGatewaysByTheirFirstPacket) {
 // The radio sends one test packet in 100 ms.
 constexpr double kBytesPerSecond = 10.0 * (1000 + kDataFrameOverheadBytes + kFrameOverheadBytes);
 
-TEST(SchedulerTest, APacketPassesOnlyThoseThatAreOlderByLessThanItsBid) {
+TEST(SchedulerTest, WithoutAStandingQueueABidPassesNoMuchOlderPacket) {
+  const std::vector<PacketPointer> expected = {make_test_packet({}, 250ms), make_test_packet({.bid = Bid::max()}),
+                                               make_test_packet({}, 50ms)};
+  Scheduler scheduler;
+  for (const std::size_t index : {2, 1, 0}) scheduler.push(kNow, expected[index]);
+  for (const PacketPointer& packet : expected) EXPECT_EQ(scheduler.pop(0), packet);
+}
+
+TEST(SchedulerTest, InAStandingQueueAPacketPassesOnlyThoseThatAreOlderByLessThanItsBid) {
   const std::vector<PacketPointer> expected = {make_test_packet({}, 170ms), make_test_packet({.bid = Bid{10}}),
                                                make_test_packet({}, 150ms)};
   Scheduler scheduler;
   for (const std::size_t index : {2, 1, 0}) scheduler.push(kNow, expected[index]);
+  // Another gateway's packets leave at 50 a second, and need 2 s.
+  for (int count = 0; count < 150; ++count) scheduler.push(kNow, make_test_packet({.gateway = 1}));
+  for (Duration elapsed{}; elapsed < 1s; elapsed += 20ms) {
+    scheduler.pop(1);
+    scheduler.record_batch(kNow + elapsed, kBytesPerSecond);
+    scheduler.drop_expired_packets(kNow + elapsed);
+  }
   for (const PacketPointer& packet : expected) EXPECT_EQ(scheduler.pop(0), packet);
 }
 
