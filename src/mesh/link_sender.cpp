@@ -24,7 +24,8 @@ constexpr Duration kMinDelayedPacketAge = 25ms;
 constexpr Duration kMaxAckCopyAccessTime = 50us;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
 constexpr Duration kMaxAckDelay = 45ms;
-constexpr std::size_t kLateNeighborFrameCount = 4;
+// What a link may have in flight while it needs an ack.
+constexpr std::size_t kTrialFrameCount = 4;
 // An ack waits for the CPU in the nodes at both ends, and behind a burst.
 constexpr int kTimeoutPerCpuDelay = 4;
 constexpr Duration kMaxTimeout = 600ms;
@@ -70,13 +71,13 @@ bool LinkSender::tolerates_fades() const {
 }
 
 bool LinkSender::can_send(MonotonicTime now) const {
+  // A link that has been idle may be in a fade, which without retries would take the head of a backlog for good.
+  const bool needs_ack = is_neighbor_late_ || (!node_.has_retries && now - ack_time_ > get_timeout());
   return (!is_silent() || tolerates_fades()) && !is_window_full() &&
-         (!is_neighbor_late_ || frames_.size() < kLateNeighborFrameCount) && channel_->has_room(now, is_silent());
+         (!needs_ack || frames_.size() < kTrialFrameCount) && channel_->has_room(now, is_silent());
 }
 
-std::size_t LinkSender::get_min_aggregate_size() const {
-  return node_.is_short_of_cpu_time() ? kLateNeighborFrameCount : 1;
-}
+std::size_t LinkSender::get_min_aggregate_size() const { return node_.is_short_of_cpu_time() ? kTrialFrameCount : 1; }
 
 bool LinkSender::needs_ack_copy(MonotonicTime now, std::span<const PacketPointer> packets) const {
   if (!node_.has_retries || channel_->get_meter().get_access_time() > kMaxAckCopyAccessTime) return false;
@@ -140,6 +141,7 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack) {
   const ChannelScheduler::Reservation probe{{timing.echo_time, timing.echo_time + probe_backlog_}};
   if (echoes_data || (is_silent() && is_up())) channel_->add_delay_sample(echoes_data ? reservation : probe, sample);
   if (!ack.is_indirect) {
+    ack_time_ = timing.now;
     is_neighbor_late_ = ack.max_ack_delay > kMaxAckDelay;
     // The timer runs for the oldest aggregate, which waited longest for this ack.
     const MonotonicTime departure_time = echoes_data ? reservation.prediction.departure_time : timing.echo_time;

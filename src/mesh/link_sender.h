@@ -136,6 +136,8 @@ class LinkSender {
   std::size_t abandoned_count_ = 0;
   std::uint16_t sequence_ = 0;
   bool is_neighbor_late_ = false;
+  // Of the newest direct ack.
+  MonotonicTime ack_time_ = kDistantPast;
   // The predicted wait of the newest probe in the radio.
   Duration probe_backlog_{};
   LossDetector loss_detector_;

@@ -11,7 +11,7 @@ class ResendTest : public testing::Test {
   // Returns whether the packet is queued again at its first timeout. A late ack then reports `has_arrived`.
   bool time_out_packet(Priority priority, int transmission_count, bool has_arrived) {
     const MonotonicTime send_time = now;
-    const PacketPointer packet = make_packet({.priority = priority}, Bytes(100), now, 0, {});
+    const PacketPointer packet = make_packet({.priority = priority}, Bytes(100), now - packet_age, 0, {});
     packet->transmission_count = transmission_count;
     AckFrame ack{.range = sender.make_data_request(), .is_indirect = true};
     ack.received[0] = has_arrived;
@@ -34,6 +34,7 @@ class ResendTest : public testing::Test {
   ChannelScheduler channel{0, std::nullopt};
   LinkSender::NodeState node;
   bool has_ack_copy = true;
+  Duration packet_age = 30ms;
   LinkSender sender{channel, node};
 };
 
@@ -56,6 +57,26 @@ TEST_F(ResendTest, AnEssentialPacketThatKeepsFailingWaitsForNoProbe) {
   EXPECT_FALSE(is_resent(Priority::kEssential, 2));
   EXPECT_TRUE(is_resent(Priority::kEssential, 3));
   EXPECT_FALSE(is_resent(Priority::kWatched, 3));
+}
+
+// A queue on the route ages packets, and their duplicates would lengthen it.
+TEST_F(ResendTest, NoAgeMakesAPacketSkipItsProbe) {
+  has_ack_copy = false;
+  packet_age = 1s;
+  EXPECT_FALSE(time_out_packet(Priority::kWatched, 1, /*has_arrived=*/true));
+}
+
+TEST_F(ResendTest, WithoutRetriesAnIdleLinkTakesFewFramesUntilItIsAcked) {
+  node.has_retries = false;
+  channel.begin_batch(now);
+  const auto fill_link = [&] {
+    while (sender.can_send(now))
+      sender.record_transmission(channel.reserve_airtime(now, {}, 50us), make_packet({}, {}, now, 0, {}), true, false);
+    return sender.get_unacked_count();
+  };
+  EXPECT_EQ(fill_link(), 4U);
+  sender.handle_ack({now, now}, {.range = sender.make_probe_request(), .received = 0b1111});
+  EXPECT_GT(fill_link(), 20U);
 }
 
 }  // namespace
