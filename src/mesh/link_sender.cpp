@@ -26,8 +26,6 @@ constexpr Duration kMaxAckCopyAccessTime = 50us;
 constexpr Duration kMaxAckDelay = 45ms;
 // What a link may have in flight while it needs an ack.
 constexpr std::size_t kTrialFrameCount = 4;
-// An ack waits for the CPU in the nodes at both ends, and behind a burst.
-constexpr int kTimeoutPerCpuDelay = 4;
 constexpr Duration kMaxTimeout = 600ms;
 constexpr double kMaxRetryWeight = 0.5;
 // A longer timeout comes from jitter or a queue, which repeats would only lengthen.
@@ -53,11 +51,10 @@ LinkSender::LinkSender(ChannelScheduler& channel, NodeState& node) : channel_(&c
   model_.assume_frame_airtime(channel.get_frame_airtime());
 }
 
-// A link that has been idle has no recent round trips, so the waits of its radio and its route count as well.
+// A link that has been idle has no recent round trips, so the wait in its radio counts as well.
 Duration LinkSender::get_timeout() const {
   return std::min(kMaxTimeout,
-                  std::max({model_.get_timeout(), model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait(),
-                            kTimeoutPerCpuDelay * node_.cpu_delay}));
+                  std::max(model_.get_timeout(), model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait()));
 }
 
 bool LinkSender::are_frames_cheap() const {
