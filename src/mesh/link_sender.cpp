@@ -24,6 +24,8 @@ constexpr Duration kMinDelayedPacketAge = 25ms;
 constexpr Duration kMaxAckCopyAccessTime = 50us;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
 constexpr Duration kMaxAckDelay = 45ms;
+// A backlog that has built up for longer holds too much of each of its blocks.
+constexpr Duration kMaxConfirmedIdleTime = 250ms;
 // What a link may have in flight while it needs an ack.
 constexpr std::size_t kTrialFrameCount = 4;
 constexpr Duration kMaxTimeout = 600ms;
@@ -69,7 +71,7 @@ bool LinkSender::tolerates_fades() const {
 
 bool LinkSender::can_send(MonotonicTime now) const {
   // A link that has been idle may be in a fade, which without retries would take the head of a backlog for good.
-  const bool needs_ack = is_neighbor_late_ || (!node_.has_retries && now - ack_time_ > get_timeout());
+  const bool needs_ack = is_neighbor_late_ || (!node_.has_retries && now - ack_time_ > kMaxConfirmedIdleTime);
   return (!is_silent() || tolerates_fades()) && !is_window_full() &&
          (!needs_ack || frames_.size() < kTrialFrameCount) && channel_->has_room(now, is_silent());
 }
