@@ -90,13 +90,11 @@ class RoundTripEstimator {
   }
 
   [[nodiscard]] Duration get_variation() const { return variation_; }
-  [[nodiscard]] Duration get_timeout() const {
-    return smoothed_ + std::max(kVariationGain * variation_, kTimerGranularity);
+  [[nodiscard]] Duration get_timeout(int variation_gain) const {
+    return smoothed_ + std::max(variation_gain * variation_, kTimerGranularity);
   }
 
  private:
-  // Half of the RFC's, since a first timeout usually causes only a probe.
-  static constexpr int kVariationGain = 2;
   // The grid on which relays wake.
   static constexpr Duration kTimerGranularity = 2ms;
 

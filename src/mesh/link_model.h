@@ -58,7 +58,8 @@ class LinkModel {
   void add_ack_time(Duration ack_time) {
     round_trip_.add_sample(std::clamp(ack_time, 0us, 2 * get_timeout() + kMaxExcessAckTime));
   }
-  [[nodiscard]] Duration get_timeout() const { return round_trip_.get_timeout(); }
+  [[nodiscard]] Duration get_timeout() const { return round_trip_.get_timeout(4); }
+  [[nodiscard]] Duration get_short_timeout() const { return round_trip_.get_timeout(2); }
 
   // A direct ack was missing, and the frame that it would have answered had or had not arrived.
   void add_missing_ack(bool has_frame_arrived) {

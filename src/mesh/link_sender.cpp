@@ -53,10 +53,11 @@ LinkSender::LinkSender(ChannelScheduler& channel, NodeState& node) : channel_(&c
   model_.assume_frame_airtime(channel.get_frame_airtime());
 }
 
-// A link that has been idle has no recent round trips, so the wait in its radio counts as well.
+// A link that has been idle has no recent round trips, so the wait in its radio counts as well. A first timeout
+// usually causes only a probe, so it may come early unless probes take scarce CPU time.
 Duration LinkSender::get_timeout() const {
-  return std::min(kMaxTimeout,
-                  std::max(model_.get_timeout(), model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait()));
+  const Duration timeout = node_.is_short_of_cpu_time() ? model_.get_timeout() : model_.get_short_timeout();
+  return std::min(kMaxTimeout, std::max(timeout, model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait()));
 }
 
 bool LinkSender::are_frames_cheap() const {
