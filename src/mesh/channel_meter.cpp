@@ -20,6 +20,8 @@ constexpr double kWaitSampleCount = 16;
 // These keep the long waits of one incident, such as a sudden fall of the rate, from deciding a weight.
 constexpr Duration kSignificantWait = 2ms;
 constexpr double kMaxWaitRatio = 4;
+// Losses are rare, and only long ones stand out from the jitter.
+constexpr Duration kSignificantRetryWait = 20ms;
 // Longer than a price takes to reach the nodes that react to it, or their traffic oscillates between routes.
 constexpr Duration kUtilizationSmoothingTime = 300ms;
 
@@ -27,9 +29,9 @@ double count_seconds(Airtime airtime) { return std::chrono::duration<double>(air
 
 }  // namespace
 
-void ChannelMeter::CostWeight::add_sample(double expected_wait_s, double wait_s) {
+void ChannelMeter::CostWeight::add_sample(double expected_wait_s, double wait_s, Duration significant_wait) {
   if (expected_wait_s <= 0) return;
-  const double sample_weight = std::min(expected_wait_s, to_seconds(kSignificantWait));
+  const double sample_weight = std::min(expected_wait_s, to_seconds(significant_wait));
   ratio_sum_ += sample_weight * std::clamp(wait_s / expected_wait_s, -kMaxWaitRatio, kMaxWaitRatio) -
                 ratio_sum_ / kWeightSampleCount;
   sample_weight_sum_ += sample_weight - sample_weight_sum_ / kWeightSampleCount;
@@ -71,11 +73,18 @@ void ChannelMeter::add_delay_sample(const Prediction& prediction, Duration wait,
       *idle_time += wait;
   }
   const double wait_s = to_seconds(std::clamp(wait - kWaitResolution, 0us, kMaxWait));
-  // Jitter delays every frame, so only the wait beyond the usual one can be due to the lost frames.
-  retries_.add_sample(count_seconds(kMaxRetryCount * lost_airtime), wait_s - wait_s_);
+  // Jitter and queues delay the preceding frames too, so only the rise of the wait can be due to the lost frames.
+  const double wait_rise_s = wait_s - std::exchange(previous_wait_s_, wait_s);
+  if (prediction.send_time > slowdown_time_)
+    retries_.add_sample(count_seconds(kMaxRetryCount * lost_airtime), wait_rise_s, kSignificantRetryWait);
   wait_s_ += (wait_s - wait_s_) / kWaitSampleCount;
-  access_.add_sample(prediction.access_delay_s, wait_s);
-  reception_.add_sample(prediction.reception_delay_s, wait_s);
+  access_.add_sample(prediction.access_delay_s, wait_s, kSignificantWait);
+  reception_.add_sample(prediction.reception_delay_s, wait_s, kSignificantWait);
+}
+
+void ChannelMeter::record_slowdown() {
+  slowdown_time_ = update_time_;
+  retries_ = {};
 }
 
 Duration ChannelMeter::get_backlog(MonotonicTime now) const {

@@ -26,6 +26,10 @@ class ChannelMeter {
   // The frame arrived `wait` later than predicted, behind lost frames of `lost_airtime` that were queued with it.
   void add_delay_sample(const Prediction& prediction, Duration wait, Airtime lost_airtime);
 
+  // The rate has fallen abruptly. The waits that this has caused would pass for retries until further losses, which can
+  // take a minute.
+  void record_slowdown();
+
   // The airtime of the frames that have yet to depart.
   [[nodiscard]] Duration get_backlog(MonotonicTime now) const;
   // The aggregates that the node has sent since boot.
@@ -51,7 +55,8 @@ class ChannelMeter {
   // The mean ratio, within 0 to 1, of the measured waits to those that a possible cost would cause.
   class CostWeight {
    public:
-    void add_sample(double expected_wait_s, double wait_s);
+    // A sample counts by its expected wait, up to `significant_wait`.
+    void add_sample(double expected_wait_s, double wait_s, Duration significant_wait);
     [[nodiscard]] double get_weight() const { return weight_; }
 
    private:
@@ -71,6 +76,8 @@ class ChannelMeter {
   CostWeight reception_;
   CostWeight retries_;
   double wait_s_ = 0;
+  double previous_wait_s_ = 0;
+  MonotonicTime slowdown_time_ = kDistantPast;
   double busy_time_s_ = 0;
   double utilization_ = 0;
   // Of the last update_utilization().

@@ -65,8 +65,11 @@ class ChannelScheduler {
   // The frame has left the radio, and therefore so have the earlier ones of all links.
   void confirm_departure(const Reservation& reservation);
   void add_delay_sample(const Reservation& reservation, const DelaySample& sample);
-  // Its samples were taken with a wrong rate.
-  void reset_ambient_delay() { ambient_delay_ = {}; }
+  // Forgets the waits that were measured with a wrong rate.
+  void record_slowdown() {
+    ambient_delay_ = {};
+    meter_.record_slowdown();
+  }
   // Whether the first and the last frame that one batch had for a link arrived.
   void add_batch_result(MonotonicTime now, bool is_first_received, bool is_last_received);
   // When the radio's own queue last dropped frames.

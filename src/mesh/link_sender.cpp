@@ -29,7 +29,8 @@ constexpr Duration kMaxConfirmedIdleTime = 250ms;
 // What a link may have in flight while it needs an ack.
 constexpr std::size_t kTrialFrameCount = 4;
 constexpr Duration kMaxTimeout = 600ms;
-constexpr double kMaxRetryWeight = 0.5;
+// From this weight on, the radio is taken to have that cost.
+constexpr double kMinCostWeight = 0.5;
 // A longer timeout comes from jitter or a queue, which repeats would only lengthen.
 constexpr Duration kMaxRepeatTimeout = 20ms;
 // The interval of the probes that packets wait for, as a share of the timeout, and their greatest share of the airtime.
@@ -67,7 +68,7 @@ bool LinkSender::are_frames_cheap() const {
 bool LinkSender::has_spare_capacity() const { return node_.price < kMaxSparePrice && are_frames_cheap(); }
 
 bool LinkSender::tolerates_fades() const {
-  return node_.has_retries && channel_->get_meter().get_retry_weight() < kMaxRetryWeight;
+  return node_.has_retries && channel_->get_meter().get_retry_weight() < kMinCostWeight;
 }
 
 bool LinkSender::can_send(MonotonicTime now) const {
@@ -134,7 +135,9 @@ void LinkSender::handle_ack(const AckTiming& timing, const AckFrame& ack) {
   const auto reservation =
       resolved_count > 0 ? frames_[resolved_count - 1].reservation : ChannelScheduler::Reservation{};
   ChannelScheduler::DelaySample sample{.round_trip = timing.now - timing.echo_time};
-  sample.lost_airtime = resolve_frames(timing.now, ack, resolved_count);
+  const Airtime lost_airtime = resolve_frames(timing.now, ack, resolved_count);
+  // A probe leaves too long after the lost frames to have waited behind them.
+  if (echoes_data) sample.lost_airtime = lost_airtime;
   channel_->confirm_departure(reservation);
   sample.excess_delay = model_.add_one_way_delay(timing.now, timing.one_way_delay);
   // When a radio slows, its links fall silent, and most acks answer probes.
@@ -239,9 +242,9 @@ int LinkSender::compute_required_timeout_count(MonotonicTime now, const SentFram
                             std::max(model_.get_estimate(now).reception_rate, kMinReceptionRate));
   const Packet& packet = *frame.packet;
   if (frame.is_sole_link || (packet.is_essential() && packet.transmission_count > kMaxProbedTransmissions)) return 0;
-  // A radio that retries stalls in each fade, and the acks for its other links wait behind that.
-  const int stall_count = channel_->get_meter().get_retry_weight() < kMaxRetryWeight ? 0 : 1;
-  return (is_delayed(now, packet) ? kDelayedTimeoutCount : kRelaxedTimeoutCount) + stall_count;
+  // On a half-duplex radio, acks wait behind other neighbors' frames, and a duplicate takes twice its airtime.
+  const int half_duplex_count = channel_->get_meter().get_reception_weight() < kMinCostWeight ? 0 : 1;
+  return (is_delayed(now, packet) ? kDelayedTimeoutCount : kRelaxedTimeoutCount) + half_duplex_count;
 }
 
 // A timeout does not say whether the frame or its ack was lost, and a needless resend takes airtime all the way to the

@@ -26,7 +26,7 @@ bool is_abrupt_slowdown(Airtime previous_airtime, Airtime airtime) {
 
 // No link of `channel` is faster than the one that was measured last, until it is measured itself.
 void assume_slowdown(ChannelScheduler& channel, const NeighborList& neighbors) {
-  channel.reset_ambient_delay();
+  channel.record_slowdown();
   for (const auto& neighbor : neighbors) {
     LinkModel& model = neighbor->sender.get_model();
     if (neighbor->channel == &channel && model.get_frame_airtime() < channel.get_frame_airtime())
@@ -51,7 +51,7 @@ void LinkSurveyor::record_report(MonotonicTime now, Neighbor& neighbor, Airtime 
   model.record_airtime_report(now, airtime);
   if (is_abrupt && !was_assumed) assume_slowdown(channel, neighbors);
   if (!was_assumed) return;
-  if (is_abrupt) channel.reset_ambient_delay();
+  if (is_abrupt) channel.record_slowdown();
   for (const auto& other : neighbors) {
     LinkModel& other_model = other->sender.get_model();
     if (other->channel == &channel && other_model.is_airtime_assumed()) other_model.assume_frame_airtime(airtime);

@@ -54,6 +54,24 @@ TEST(ChannelMeterTest, CountsReceptionOnlyIfItDelaysTransmissions) {
   EXPECT_NEAR(measure_utilization(/*is_half_duplex=*/true), 0.4, 0.02);
 }
 
+TEST(ChannelMeterTest, LossesDuringASuddenSlowdownAreNoSignOfRetries) {
+  ChannelMeter meter;
+  meter.update_utilization(kNow + 100ms);
+  meter.add_delay_sample({kNow, kNow}, 40ms, 190us);
+  meter.record_slowdown();
+  meter.add_delay_sample({kNow, kNow}, 80ms, 9500us);
+  // A later frame still waits behind the earlier ones.
+  meter.add_delay_sample({kNow + 101ms, kNow + 110ms}, 80ms, 9500us);
+  EXPECT_EQ(meter.get_retry_weight(), 0);
+}
+
+TEST(ChannelMeterTest, CountsRetriesIfLostFramesDelayLaterOnes) {
+  ChannelMeter meter;
+  for (int count = 1; count <= 100; ++count)
+    meter.add_delay_sample({kNow, kNow}, count % 10 == 0 ? 7ms : 0ms, count % 10 == 0 ? 1ms : 0ms);
+  EXPECT_GT(meter.get_retry_weight(), 0.9);
+}
+
 TEST(LinkModelTest, MeasuresALinkWithoutDataAndFollowsItsRate) {
   constexpr NodeId kRelay = TestMesh::get_relay_id(0);
   constexpr NodeId kIdleRelay = TestMesh::get_relay_id(1);
