@@ -137,7 +137,8 @@ void CameraAllocation::update_backfill(double elapsed_s, const Inputs& inputs) {
   const double full_floor =
       std::min(std::min(1.0, unshed_s_ / kFloorDelaySeconds) * kFullBackfillFloorShare * inputs.main_bytes_per_second,
                grant_.max_backfill_bytes_per_second.value_or(inputs.main_bytes_per_second));
-  const double current_floor = is_paused ? (paused_s_ > kFloorDelaySeconds ? floor : 0) : std::max(floor, full_floor);
+  const double current_floor =
+      allocation_.main_share < 1 ? (paused_s_ > kFloorDelaySeconds ? floor : 0) : std::max(floor, full_floor);
   allocation_.is_backfill_at_floor = spare_rate < current_floor;
   allocation_.backfill_bytes_per_second = std::max(spare_rate, current_floor);
 }
