@@ -31,7 +31,8 @@ class LoadMeter {
   [[nodiscard]] Duration get_price() const { return from_seconds(price_s_); }
   // The smoothed wait in the socket, beyond that of a node that keeps up.
   [[nodiscard]] Duration get_cpu_delay() const {
-    return std::max(0us, from_seconds(socket_delay_s_) - kFreeSocketDelay);
+    const Duration delay = from_seconds(socket_delay_s_);
+    return std::max(0us, std::min(kExcessDelayGain * (delay - kFreeSocketDelay), delay - kMaxTickInterval));
   }
   [[nodiscard]] double get_utilization() const { return std::min(utilization_, 1.0); }
 
@@ -43,6 +44,9 @@ class LoadMeter {
   // A node that waits less still keeps up, in larger batches. The responses to a CPU delay cost more than such waits do
   // (journal/cpu-shortage.md).
   static constexpr Duration kFreeSocketDelay = 16ms;
+  // A longer wait soon counts in full, less the runtime's tick, or cameras would shed too little for a starved relay.
+  static constexpr int kExcessDelayGain = 4;
+  static constexpr Duration kMaxTickInterval = 4ms;
   // A longer wait is a pause of the process, which says nothing about its load, unless the next wait is as long.
   static constexpr Duration kMaxLoneSocketDelay = 100ms;
   static constexpr Duration kMaxSocketDelay = 300ms;

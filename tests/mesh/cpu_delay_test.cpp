@@ -23,7 +23,7 @@ class CpuDelayTest : public testing::Test {
 TEST_F(CpuDelayTest, SumsTheRelaysWaitsAndEndsWithTheShortage) {
   EXPECT_EQ(measure_cpu_delay_ms(2ms, 2ms), 0);
   const double one_relay_ms = measure_cpu_delay_ms(32ms, 2ms);
-  EXPECT_NEAR(one_relay_ms, 14, 3);
+  EXPECT_NEAR(one_relay_ms, 26, 3);
   EXPECT_GT(measure_cpu_delay_ms(32ms, 35ms), one_relay_ms + 4);
   EXPECT_EQ(measure_cpu_delay_ms(2ms, 2ms), 0);
 }
