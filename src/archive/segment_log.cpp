@@ -194,10 +194,14 @@ std::uint64_t SegmentLog::get_needed_free_bytes() const {
   return std::max(2 * get_target_bytes(), largest_bytes + count_unsynced_bytes());
 }
 
-bool SegmentLog::is_backlog_full() const {
+std::uint64_t SegmentLog::count_sealed_bytes() const {
   std::uint64_t size_bytes = 0;
   for (const FileNumber number : sealed_segments_) size_bytes += files_.get_size(number);
-  return size_bytes >= kMaxBacklogSegments * get_backlog_unit_bytes() ||
+  return size_bytes;
+}
+
+bool SegmentLog::is_backlog_full() const {
+  return count_sealed_bytes() >= kMaxBacklogSegments * get_backlog_unit_bytes() ||
          blocks_.size() >= (kMaxBacklogSegments + 1) * kMaxSegmentBlocks;
 }
 
@@ -206,8 +210,10 @@ bool SegmentLog::is_commit_large() const {
   return count_unsynced_bytes() >= std::min(kLargeCommitBytes, get_backlog_unit_bytes() / 2);
 }
 
+// Each boot seals a segment early. The next reconciliation must not wait for the compaction of such small ones.
 bool SegmentLog::has_spare_capacity() const {
-  return !is_commit_large() && sealed_segments_.size() < kMaxBacklogSegments - 1;
+  constexpr std::uint64_t kLimit = kMaxBacklogSegments - 1;
+  return !is_commit_large() && (sealed_segments_.size() < kLimit || count_sealed_bytes() < kLimit * get_target_bytes());
 }
 
 bool SegmentLog::is_recovered(const StoredBlock& block) const {

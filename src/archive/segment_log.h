@@ -94,6 +94,7 @@ class SegmentLog {
   [[nodiscard]] std::size_t count_unsynced_bytes() const {
     return uncommitted_bytes_ + (commit_ ? commit_->size_bytes : 0);
   }
+  [[nodiscard]] std::uint64_t count_sealed_bytes() const;
   void abandon_commit(Commit commit);
   void seal_active_segment();
 

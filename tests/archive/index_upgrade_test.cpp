@@ -57,14 +57,6 @@ class ArchiveIndexUpgrade : public testing::Test {
     return runs;
   }
 
-  static std::vector<BlockRange> make_runs(BlockNumber run_count) {
-    constexpr BlockNumber kPeriod = kExtentsPerRun * kExtentBlockCount;
-    std::vector<BlockRange> runs;
-    for (BlockNumber run = 0; run < run_count; ++run)
-      runs.push_back({run * kPeriod, (run + 1) * kPeriod - kExtentBlockCount});
-    return runs;
-  }
-
   TemporaryDirectory directory;
   std::string path = directory.get_path() / "index.sqlite";
 };
@@ -78,6 +70,7 @@ TEST_F(ArchiveIndexUpgrade, LargeIndexGetsExactRunsWhileFilesAreAddedAndRemoved)
   ASSERT_TRUE(index->lacks_runs());
   // Fills each camera's first gap, and shortens its first run.
   std::vector<Extent> extents;
+  extents.reserve(kCameraCount);
   for (CameraId camera = 0; camera < kCameraCount; ++camera)
     extents.push_back({camera, {490, 500}, {UtcTime{49us}, UtcTime{50us}}, 49});
   index->add_file({49}, extents);
@@ -103,6 +96,7 @@ TEST_F(ArchiveIndexUpgrade, SurvivesAPowerLossAfterEachWrite) {
   }
   const std::vector<IndexWriteLog::Operation> operations = log.operations;
   ASSERT_GT(operations.size(), 2 * kCameraCount);
+  const std::vector<BlockRange> expected{{0, (kExtentsPerRun - 1) * kExtentBlockCount}};
   Random random(1);
   for (std::size_t count = 0; count <= operations.size(); ++count) {
     for (const double survival_ratio : {0.5, 1.0}) {
@@ -112,7 +106,7 @@ TEST_F(ArchiveIndexUpgrade, SurvivesAPowerLossAfterEachWrite) {
       ExtentIndex index(path, false);
       finish_upgrade(index);
       for (CameraId camera = 0; camera < kCameraCount; ++camera)
-        ASSERT_EQ(list_runs(index, camera), make_runs(1)) << "camera " << camera << " after operation " << count;
+        ASSERT_EQ(list_runs(index, camera), expected) << "camera " << camera << " after operation " << count;
     }
   }
 }
