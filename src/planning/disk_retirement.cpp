@@ -4,14 +4,19 @@
 
 #include "planning/provision.h"
 #include "planning/report_text.h"
+#include "runtime/text_file.h"
 #include "runtime/toml_table.h"
 
 namespace ridgeline {
 namespace {
 
 std::vector<std::string> read_previous_disks(const std::filesystem::path& node_file) try {
-  return TomlTable::parse_file(node_file).get_table("archive").find_strings("disks").value_or(
-      std::vector<std::string>());
+  // The placement follows, and lists every camera.
+  const std::string text = read_text_file(node_file);
+  return TomlTable::parse_text(text.substr(0, text.find("\n[placement")), node_file)
+      .get_table("archive")
+      .find_strings("disks")
+      .value_or(std::vector<std::string>());
 } catch (const ConfigError&) {
   // The node is new, or its file is about to be restored.
   return {};

@@ -31,7 +31,7 @@ std::vector<std::uint32_t> list_radio_sites(const Plan& plan) {
   return indexes;
 }
 
-FleetBundle make_bundle(const Registry& registry, const Plan& plan, std::vector<NodeConfigText> texts) {
+FleetBundle make_bundle(const Registry& registry, const Plan& plan, const std::vector<NodeConfigText>& texts) {
   const std::vector<std::uint32_t> sites = list_radio_sites(plan);
   std::vector<std::uint32_t> node_indexes(plan.sites.size());
   for (std::uint32_t index = 0; index < sites.size(); ++index) node_indexes[sites[index]] = index;
@@ -39,8 +39,7 @@ FleetBundle make_bundle(const Registry& registry, const Plan& plan, std::vector<
   FleetBundle bundle{registry.fleet_serial, plan.settings.management, std::vector<FleetNode>(sites.size())};
   run_in_parallel(sites.size(), [&](std::size_t index) {
     const PlannedSite& site = plan.sites[sites[index]];
-    FleetNode& node = bundle.nodes[index] =
-        make_fleet_node(keys, {site.id, bundle.serial, std::move(texts[sites[index]])});
+    FleetNode& node = bundle.nodes[index] = make_fleet_node(keys, {site.id, bundle.serial, texts[sites[index]]});
     for (const std::uint32_t neighbor : site.neighbors) node.neighbors.push_back(node_indexes[neighbor]);
     std::ranges::sort(node.neighbors);
   });
@@ -96,15 +95,16 @@ void update_fleet_serial(Registry& registry, const Plan& plan, const std::vector
     registry.fleet_serial = make_next_serial(registry.fleet_serial);
 }
 
-void write_fleet_files(const fs::path& output_directory, const Registry& registry, const Plan& plan,
-                       std::vector<NodeConfigText> texts, const std::function<void(NodeId)>& record_change) {
+Bytes sign_fleet_bundle(const Registry& registry, const Plan& plan, const std::vector<NodeConfigText>& texts) {
+  return registry.signing_key ? encode_fleet_bundle(make_bundle(registry, plan, texts)) : Bytes();
+}
+
+void write_fleet_files(const fs::path& output_directory, const Plan& plan, ByteView bundle,
+                       const std::function<void(NodeId)>& record_change) {
   std::vector<NodeId> gateways;
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role == Role::kGateway && site.has_radio()) gateways.push_back(site.id);
   }
-  // An empty file replaces the host's, which copying the directory would not delete.
-  const Bytes bundle =
-      registry.signing_key ? encode_fleet_bundle(make_bundle(registry, plan, std::move(texts))) : Bytes();
   write_gateway_files(output_directory, gateways, {kFleetBundleFileName, view_text(bundle)}, record_change);
   if (!fs::exists(output_directory / kReleaseFileName)) return;
   const SharedBytes release = read_binary_file(output_directory / kReleaseFileName);

@@ -11,9 +11,12 @@ namespace ridgeline {
 void update_fleet_serial(Registry& registry, const Plan& plan, const std::vector<NodeConfigText>& texts,
                          bool renews_serial);
 
-// Gives each gateway with a radio the bundle and the present release. Calls `record_change` before it changes a file.
-void write_fleet_files(const std::filesystem::path& output_directory, const Registry& registry, const Plan& plan,
-                       std::vector<NodeConfigText> texts, const std::function<void(NodeId)>& record_change);
+// Empty if the signing key is lost: an empty file replaces the host's, which copying the directory would not delete.
+Bytes sign_fleet_bundle(const Registry& registry, const Plan& plan, const std::vector<NodeConfigText>& texts);
+
+// Gives each gateway with a radio `bundle` and the present release. Calls `record_change` before it changes a file.
+void write_fleet_files(const std::filesystem::path& output_directory, const Plan& plan, ByteView bundle,
+                       const std::function<void(NodeId)>& record_change);
 
 // Signs `program_paths` as the installation's release, gives it to the gateways as a pending action, and returns its
 // serial. Without programs, it withdraws the release, and returns 0. Throws ConfigError or std::system_error.

@@ -1,5 +1,7 @@
 #include "planning/node_writer.h"
 
+#include <future>
+
 #include "config/config_fields.h"
 #include "config/placement_config.h"
 #include "management/channel_packets.h"
@@ -57,7 +59,7 @@ NodeWriter::NodeWriter(const Plan& plan, const Registry& registry, const Network
     if (entry.is_removed && is_wired(id.role)) retired_nodes_.insert(id);
   }
   for (const auto& [id, gateway] : network.gateways) http_directory_.gateway_urls.push_back(gateway.url);
-  sites_text_ = kGeneratedNotice + format_sites(sites);
+  auto sites_future = std::async(std::launch::async, format_sites, std::cref(sites));
   camera_keys_text_ = format_camera_keys(camera_keys);
   toml::table placement;
   add_placement(registry.placement, placement);
@@ -65,6 +67,7 @@ NodeWriter::NodeWriter(const Plan& plan, const Registry& registry, const Network
   run_checked_in_parallel(plan.sites.size(), [&](std::size_t index) {
     if (!is_wired(plan.sites[index].id.role)) radio_texts_[index] = format_files(plan.sites[index]);
   });
+  sites_text_ = kGeneratedNotice + sites_future.get();
 }
 
 NodeConfig NodeWriter::make_config(const PlannedSite& site) const {

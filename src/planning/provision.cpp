@@ -1,6 +1,7 @@
 #include "planning/provision.h"
 
 #include <algorithm>
+#include <future>
 
 #include "config/config_fields.h"
 #include "planning/archive_placement.h"
@@ -125,15 +126,20 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   const NetworkMap network = build_network_map(plan);
   check_addresses(output_directory, previous_registry, plan, network);
   restore_files(output_directory, previous_registry, changes.replaces_all_keys, result.warnings);
+  auto sites_future = std::async(std::launch::async, format_registry_sites, std::cref(registry));
   NodeWriter writer(plan, registry, network, prepare_accounts(output_directory), output_directory);
+  const std::string sites_text = sites_future.get();
   update_fleet_serial(registry, plan, writer.get_radio_texts(), changes.is_applied_over_mesh);
+  // It reads only fields of the registry that no longer change.
+  auto bundle_future =
+      std::async(std::launch::async, [&] { return sign_fleet_bundle(registry, plan, writer.get_radio_texts()); });
   if (changes.replaces_all_keys) revoke_certificates(output_directory, network);
   record_settings(output_directory, plan.settings);
   record_addresses(output_directory, network);
   registry.files = collect_files(output_directory, network);
   registry.file_hashes.clear();
   // No node file may hold a key or an ID that a later run would not know.
-  save_registry(registry_path, registry);
+  save_registry(registry_path, registry, sites_text);
 
   std::map<NodeId, PendingAction> actions;
   const auto get_host = [&](NodeId id) {
@@ -163,7 +169,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   writer.write_nodes(was_registered, record_change);
   const auto record_reload = [&](NodeId id) { record_change(id, {NodeAction::kReload}); };
   write_terrain_files(plan, nodes_directory, record_reload);
-  write_fleet_files(output_directory, registry, plan, writer.get_radio_texts(), record_reload);
+  write_fleet_files(output_directory, plan, bundle_future.get(), record_reload);
   // Before the gateways' copies are replaced, so that an interrupted run loses no action.
   const std::map<NodeId, std::string> removed_hosts = find_unapplied_removals(output_directory, previous_registry);
   for (const auto& [id, host] : removed_hosts) {
@@ -179,8 +185,8 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
       is_self_signed ? write_certificates(output_directory, network, pending_actions, record_renewal) : "";
   write_client_files(output_directory, plan, network, certificates);
   registry.files = collect_files(output_directory, network);
-  save_registry(registry_path, registry);
-  write_gateway_copies(output_directory, registry, network, record_reload);
+  save_registry(registry_path, registry, sites_text);
+  write_gateway_copies(output_directory, registry, sites_text, network, record_reload);
 
   if (!renewed_labels.empty() && !previous_registry.entries.empty()) {
     result.warnings.push_back(

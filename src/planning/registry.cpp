@@ -43,10 +43,14 @@ std::map<std::string, std::string> read_files(const TomlTable& table) {
   return files;
 }
 
-toml::table make_files_table(const std::map<std::string, std::string>& files) {
-  toml::table table;
-  for (const auto& [name, text] : files) table.insert(name, boost::algorithm::hex_lower(text));
-  return table;
+// toml++ writes a string one character at a time, and these take megabytes.
+std::string format_files(std::string_view table_name, const std::map<std::string, std::string>& files) {
+  std::string text = fmt::format("[{}]\n", table_name);
+  for (const auto& [name, content] : files) {
+    std::string line = format_table(toml::table{{name, ""}});
+    text += line.insert(line.rfind('"'), boost::algorithm::hex_lower(content));
+  }
+  return text;
 }
 
 // Whether a bearing in a picture from `previous` would be wrong at `site`. A steerable camera's pictures hold their own
@@ -184,7 +188,7 @@ Registry load_registry(const std::filesystem::path& path) {
   return registry;
 }
 
-std::string format_registry(const Registry& registry) {
+std::string format_registry_sites(const Registry& registry) {
   toml::array sites;
   for (const auto& [id, entry] : registry.entries) {
     toml::table table = make_map_site_table(entry.site);
@@ -193,30 +197,34 @@ std::string format_registry(const Registry& registry) {
     if (entry.camera_key) table.insert("camera_key", format_key(*entry.camera_key));
     sites.push_back(std::move(table));
   }
+  toml::table root{{"site", std::move(sites)}};
+  add_placement(registry.placement, root);
+  return format_table(root);
+}
+
+std::string format_registry(const Registry& registry, const std::string& sites_text) {
   toml::table root{{"version", kFormatVersion},
                    {"serial", registry.serial},
                    {"fleet_serial", static_cast<std::int64_t>(registry.fleet_serial)},
                    {"fleet_digest", static_cast<std::int64_t>(registry.fleet_digest)},
-                   {"files", make_files_table(registry.files)},
                    {"origin", toml::array{registry.origin.latitude, registry.origin.longitude}},
                    {"mesh_key", format_key(registry.mesh_key)},
-                   {"wired_key", format_key(registry.wired_key)},
-                   {"site", std::move(sites)}};
-  add_placement(registry.placement, root);
-  if (!registry.file_hashes.empty()) root.insert("file_hashes", make_files_table(registry.file_hashes));
+                   {"wired_key", format_key(registry.wired_key)}};
   if (registry.management_secret) root.insert("management_secret", format_key(*registry.management_secret));
   if (registry.signing_key) root.insert("signing_key", format_key(*registry.signing_key));
   if (registry.signing_public_key) root.insert("signing_public_key", format_key(*registry.signing_public_key));
   if (registry.next_mesh_key) root.insert("next_mesh_key", format_key(*registry.next_mesh_key));
   if (registry.previous_mesh_key) root.insert("previous_mesh_key", format_key(*registry.previous_mesh_key));
-  return "# Every node's identity and keys, and the accounts. Keep it secret, and back it up.\n" + format_table(root);
+  return "# Every node's identity and keys, and the accounts. Keep it secret, and back it up.\n" + format_table(root) +
+         format_files("files", registry.files) +
+         (registry.file_hashes.empty() ? "" : format_files("file_hashes", registry.file_hashes)) + sites_text;
 }
 
-void save_registry(const std::filesystem::path& path, Registry& registry) {
-  if (read_generated_file(path) == format_registry(registry)) return;
+void save_registry(const std::filesystem::path& path, Registry& registry, const std::string& sites_text) {
+  if (read_generated_file(path) == format_registry(registry, sites_text)) return;
   ++registry.serial;
   const std::filesystem::path next_path = path.string() + ".next";
-  write_secret_file(next_path, format_registry(registry));
+  write_secret_file(next_path, format_registry(registry, sites_text));
   sync_path(next_path);
   std::filesystem::rename(next_path, path);
   sync_path(path.parent_path());

@@ -68,9 +68,11 @@ struct RegistryChanges {
 Registry make_registry(GeographicPosition origin);
 // Throws ConfigError.
 Registry load_registry(const std::filesystem::path& path);
-std::string format_registry(const Registry& registry);
+// The end of the file: the entries and the placement. It is most of the file, so a run formats it once.
+std::string format_registry_sites(const Registry& registry);
+std::string format_registry(const Registry& registry, const std::string& sites_text);
 // If the file differs, raises the serial and replaces the file atomically and durably. Throws std::system_error.
-void save_registry(const std::filesystem::path& path, Registry& registry);
+void save_registry(const std::filesystem::path& path, Registry& registry, const std::string& sites_text);
 
 // Registers the new sites of `plan`, and replaces each site's ID with its permanent one. Returns warnings. Throws
 // ConfigError if a registered site is missing from the plan and not named in `changes`.

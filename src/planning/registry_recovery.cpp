@@ -148,6 +148,14 @@ std::map<std::string, std::string> read_recorded_addresses(const Registry& regis
   return addresses;
 }
 
+// Saves parsing a copy that is neither newer than the registry, nor has other sites.
+bool is_from_same_run(std::string_view copy_text, std::string_view registry_text, std::int64_t serial) {
+  const std::size_t sites_offset = registry_text.find("\n[[site]]\n");
+  return sites_offset != std::string_view::npos && copy_text.ends_with(registry_text.substr(sites_offset)) &&
+         copy_text.find("\n[[site]]\n") == copy_text.size() - (registry_text.size() - sites_offset) &&
+         copy_text.find(fmt::format("\nserial = {}\n", serial)) != std::string_view::npos;
+}
+
 std::string erase_serial(std::string text) {
   const std::size_t begin = text.find("\nserial = ");
   if (begin != std::string::npos) text.erase(begin, text.find('\n', begin + 1) - begin);
@@ -174,13 +182,15 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
   Registry registry = load_registry(path);
   const std::map<std::string, std::string> backup_files = registry.files;
   const std::int64_t backup_serial = registry.serial;
+  const std::string backup_text = read_text_file(path);
   std::set<std::string> copy_texts;
   std::set<decltype(find_file_identity(path))> identities{std::nullopt};
   for (const fs::path& directory : directories) {
+    if (!directory.filename().native().starts_with(to_string(Role::kGateway))) continue;
     const fs::path copy_path = directory / kRegistryFile;
-    if (!identities.insert(find_file_identity(copy_path)).second ||
-        !copy_texts.insert(read_text_file(copy_path)).second)
-      continue;
+    if (!identities.insert(find_file_identity(copy_path)).second) continue;
+    const auto [text, is_new] = copy_texts.insert(read_text_file(copy_path));
+    if (!is_new || is_from_same_run(*text, backup_text, backup_serial)) continue;
     Registry copy = load_registry(copy_path);
     if (copy.serial > registry.serial) {
       std::swap(registry, copy);
@@ -317,8 +327,8 @@ std::map<std::string, std::string> collect_files(const fs::path& output_director
   return files;
 }
 
-void write_gateway_copies(const fs::path& output_directory, Registry registry, const NetworkMap& network,
-                          const std::function<void(NodeId)>& record_change) {
+void write_gateway_copies(const fs::path& output_directory, Registry registry, const std::string& sites_text,
+                          const NetworkMap& network, const std::function<void(NodeId)>& record_change) {
   // A gateway holds only the hashes of tokens, and only its own private key.
   for (const auto& [name, text] : registry.files) {
     if (name != kAccountsFile && name != kLastSettingsFile && name != kLastAddressesFile)
@@ -326,7 +336,7 @@ void write_gateway_copies(const fs::path& output_directory, Registry registry, c
   }
   std::erase_if(registry.files, [&](const auto& file) { return registry.file_hashes.contains(file.first); });
   registry.signing_key.reset();
-  const std::string text = format_registry(registry);
+  const std::string text = format_registry(registry, sites_text);
   const auto needs_action = [&](std::string_view previous) {
     return erase_serial(std::string(previous)) != erase_serial(text);
   };

@@ -43,7 +43,8 @@ std::map<std::string, std::string> collect_files(const std::filesystem::path& ou
                                                  const NetworkMap& network);
 
 // The gateways' copies outlive the workstation. Calls `record_change` before it changes the content of one.
-void write_gateway_copies(const std::filesystem::path& output_directory, Registry registry, const NetworkMap& network,
+void write_gateway_copies(const std::filesystem::path& output_directory, Registry registry,
+                          const std::string& sites_text, const NetworkMap& network,
                           const std::function<void(NodeId)>& record_change);
 
 }  // namespace ridgeline

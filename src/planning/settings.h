@@ -42,7 +42,6 @@ struct PlanSettings {
   ArchiveConfig archive;
   // By site ID, those of `archive.disks` that the node does not use.
   std::map<std::string, std::vector<std::string>> retired_disks;
-  // Holds a directory for each camera and archive node.
   ManagementSettings management;
   // Holds a directory for each node.
   std::filesystem::path data_directory = "/var/lib/ridgeline";

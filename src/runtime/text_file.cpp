@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <array>
 
@@ -29,7 +30,10 @@ void replace_file(const std::filesystem::path& path, std::string_view text, mode
 std::string read_text_file(const std::filesystem::path& path) try {
   const FileDescriptor file(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open"));
   std::string text;
-  std::array<char, 4096> buffer;
+  // The size is only a hint: a pipe or a file in /proc has none.
+  struct stat status {};
+  if (::fstat(file.get(), &status) == 0) text.reserve(std::min<std::size_t>(status.st_size, kMaxTextFileBytes));
+  std::array<char, 16384> buffer;
   while (const ssize_t size = check_system_call(::read(file.get(), buffer.data(), buffer.size()), "read")) {
     text.append(buffer.data(), size);
     if (text.size() > kMaxTextFileBytes) {
