@@ -1388,7 +1388,7 @@ components:
             properties:
               node: {$ref: "#/components/schemas/Node"}
               site_id: {$ref: "#/components/schemas/SiteId"}
-              state: {type: string, enum: [updating, unreachable, reverted, refused, skipped]}
+              state: {type: string, enum: [updating, unreachable, reverted, refused, unmanaged, skipped]}
               reason: {type: string}
     SiteId: {type: string, description: "The id in the site list, such as R9, or else the node."}
     Steering:

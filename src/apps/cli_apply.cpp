@@ -183,8 +183,9 @@ int run_apply(const ApplyOptions& options) {
     const std::vector<NodeId> revoked_nodes =
         result.rotation_step == 0 ? list_revoked_nodes(directory) : std::vector<NodeId>();
     if (result.rotation_step == 0 && revoked_nodes.empty() && !needs_rotation) return has_failed ? kExitFailure : 0;
-    // A gateway gets no ticket, and a node that has failed would not accept the next step either.
-    if (progress.has_failed() || std::ranges::count(failed_nodes, Role::kGateway, &NodeId::role) > 0)
+    // Other nodes that miss a step get a ticket, but a halt would leave too many to that.
+    if (progress.is_halted || progress.count_nodes(UpdateState::kUnmanaged) > 0 ||
+        std::ranges::count(failed_nodes, Role::kGateway, &NodeId::role) > 0)
       throw std::runtime_error("the mesh key is not replaced yet; remove the cause above, and repeat this command");
     result = provision_nodes(plan, directory, {.rotates_mesh_key = true, .is_applied_over_mesh = true});
     needs_rotation = false;

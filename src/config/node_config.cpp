@@ -222,6 +222,9 @@ void read_gateway(const TomlTable& root, const TomlTable& keys, NodeConfig& conf
   http.directory = read_http_directory(root, keys);
 
   if (keys.has_key("management_secret")) config.management_secret = read_key(keys, "management_secret");
+  const TomlTable generations = root.get_table("key_generations");
+  for (const std::string& key : generations.list_keys())
+    config.key_generations[convert_node_id(generations, key, key)] = *generations.find_integer(key, 0, 1 << 30);
   const TomlTable camera_keys = keys.get_table("camera_keys");
   for (const std::string& key : camera_keys.list_keys()) {
     const NodeId id = convert_node_id(camera_keys, key, key);

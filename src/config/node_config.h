@@ -74,6 +74,8 @@ struct NodeConfig {
   std::map<CameraId, Key> camera_keys;
   // Every management_key is derived from it.
   std::optional<Key> management_secret;
+  // Of the management keys that have been replaced.
+  std::map<NodeId, std::uint32_t> key_generations;
   HttpConfig http;
   // Holds the sites of http.directory in place of node.toml, unless it is empty.
   std::filesystem::path sites_file;

@@ -127,6 +127,9 @@ void add_gateway(const NodeConfig& config, ConfigFiles& files) {
   }
   files.root.insert("http", std::move(table));
   add_accounts(http.directory, files);
+  toml::table generations;
+  for (const auto& [id, generation] : config.key_generations) generations.insert(to_string(id), generation);
+  if (!generations.empty()) files.root.insert("key_generations", std::move(generations));
   if (!config.sites_file.empty()) files.root.insert("sites_file", config.sites_file.string());
 }
 
@@ -150,8 +153,8 @@ std::string format_value(toml::node_view<const toml::node> value) {
 void collect_changed_keys(const toml::table& before, const toml::table& after, const std::string& prefix,
                           std::set<std::string>& names) {
   static const std::set<std::string> kReloadedKeys{
-      "accepted_mesh_key", "radio.neighbors", "camera_keys",      "token", "user", "webhook", "site",
-      "site_ids",          "sites_file",      "http.gateway_urls"};
+      "accepted_mesh_key", "radio.neighbors", "camera_keys",      "token", "user", "webhook", "site", "site_ids",
+      "sites_file",        "key_generations", "http.gateway_urls"};
   for (const toml::table* table : {&before, &after}) {
     for (const auto& [key, value] : *table) {
       const std::string name = prefix + std::string(key.str());

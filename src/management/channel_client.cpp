@@ -22,6 +22,12 @@ ChannelClient::ChannelClient(GatewayId self, BootId boot_id, std::uint32_t gatew
       management_secret_(management_secret),
       transport_(std::move(transport)) {}
 
+Key ChannelClient::derive_key(NodeId node) const {
+  const auto generation = key_generations_.find(node);
+  return derive_management_key(*management_secret_, node,
+                               generation == key_generations_.end() ? 0 : generation->second);
+}
+
 void ChannelClient::start_call(MonotonicTime now, NodeId node, Bytes request, ResultHandler result_handler) {
   RIDGELINE_CHECK(request.size() <= kMaxCallMessageBytes);
   if (!management_secret_) return result_handler({CallOutcome::kNotConfigured});
@@ -49,7 +55,7 @@ bool ChannelClient::handle_peer_message(MonotonicTime now, GatewayId peer, const
 }
 
 void ChannelClient::handle_notification(MonotonicTime now, GatewayId radio_gateway, NodeId node, ByteView payload) {
-  if (!management_secret_ || !is_notification(derive_management_key(*management_secret_, node), payload)) return;
+  if (!management_secret_ || !is_notification(derive_key(node), payload)) return;
   if (notification_handler_) notification_handler_(node);
   // A call that has waited for the node has a path now.
   for (auto& [call_id, call] : calls_) {
@@ -66,7 +72,7 @@ void ChannelClient::handle_notification(MonotonicTime now, GatewayId radio_gatew
 void ChannelClient::handle_reply(MonotonicTime now, GatewayId radio_gateway, NodeId node, ByteView payload) {
   if (peek_calling_gateway(payload) == kNoCallingGateway) return handle_notification(now, radio_gateway, node, payload);
   if (calls_.empty()) return;
-  const auto reply = open_reply(derive_management_key(*management_secret_, node), boot_id_, payload);
+  const auto reply = open_reply(derive_key(node), boot_id_, payload);
   if (!reply) return;
   const CallHeader header = std::visit([](const auto& value) { return value.header; }, *reply);
   const auto entry = calls_.find(header.call_id);
@@ -145,7 +151,7 @@ MonotonicTime ChannelClient::send_due_packets(MonotonicTime now, std::uint64_t c
 }
 
 void ChannelClient::send_request(MonotonicTime now, const Call& call, const ChannelRequest& request) {
-  const Key key = derive_management_key(*management_secret_, call.node);
+  const Key key = derive_key(call.node);
   for (GatewayId gateway = 0; gateway < gateway_count_; ++gateway) {
     if (call.radio_gateway.value_or(gateway) != gateway) continue;
     // Each copy is sealed anew, or duplicate filters would drop all but one.

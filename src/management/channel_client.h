@@ -38,6 +38,8 @@ class ChannelClient {
   ChannelClient(GatewayId self, BootId boot_id, std::uint32_t gateway_count,
                 const std::optional<Key>& management_secret, Transport transport);
 
+  // Of the nodes whose management key has been replaced.
+  void set_key_generations(std::map<NodeId, std::uint32_t> generations) { key_generations_ = std::move(generations); }
   // `handler` learns of the nodes that ask any gateway for a call.
   void set_notification_handler(std::function<void(NodeId node)> handler) {
     notification_handler_ = std::move(handler);
@@ -70,6 +72,7 @@ class ChannelClient {
   };
   using Calls = std::map<std::uint64_t, Call>;
 
+  [[nodiscard]] Key derive_key(NodeId node) const;
   void handle_reply(MonotonicTime now, GatewayId radio_gateway, NodeId node, ByteView payload);
   void handle_notification(MonotonicTime now, GatewayId radio_gateway, NodeId node, ByteView payload);
   static std::vector<std::uint32_t> list_window_indexes(const Call& call);
@@ -82,6 +85,7 @@ class ChannelClient {
   BootId boot_id_;
   std::uint32_t gateway_count_;
   std::optional<Key> management_secret_;
+  std::map<NodeId, std::uint32_t> key_generations_;
   Transport transport_;
   std::uint64_t call_count_ = 0;
   std::uint64_t seal_counter_ = 0;

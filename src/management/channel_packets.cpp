@@ -54,8 +54,8 @@ void MessageAssembler::add_segment(const Segment& segment) {
   ++received_count_;
 }
 
-Key derive_management_key(const Key& management_secret, NodeId node) {
-  return derive_subkey(management_secret, pack_radio_node_id(node), "rl-manag");
+Key derive_management_key(const Key& management_secret, NodeId node, std::uint32_t generation) {
+  return derive_subkey(management_secret, std::uint64_t{generation} << 32 | pack_radio_node_id(node), "rl-manag");
 }
 
 SealScope make_management_scope(const Key& key, ManagementPurpose purpose, BootId receiver_boot_id) {

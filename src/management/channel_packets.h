@@ -89,8 +89,8 @@ struct DownloadReply {
 };
 using ChannelReply = std::variant<HelloReply, UploadAck, DownloadReply>;
 
-// The key of one node. It reveals neither `management_secret` nor another node's key.
-Key derive_management_key(const Key& management_secret, NodeId node);
+// The key of one node. It reveals neither `management_secret` nor another node's key, nor another generation's.
+Key derive_management_key(const Key& management_secret, NodeId node, std::uint32_t generation = 0);
 
 // Each has a subkey of a node's management key.
 enum class ManagementPurpose : std::uint8_t { kRequest, kReply, kNotification, kTicket };

@@ -9,13 +9,13 @@ std::uint64_t compute_files_digest(const NodeConfigText& text) {
   return compute_short_hash(view_bytes(text.node + '\0' + text.keys));
 }
 
-FleetNode make_fleet_node(const FleetKeys& keys, const NodeFiles& files) {
+FleetNode make_fleet_node(const FleetKeys& keys, const NodeFiles& files, std::uint32_t key_generation) {
   if (files.node.role == Role::kGateway) return {files.node};
-  return {
-      .id = files.node,
-      .files_digest = compute_files_digest(files.text),
-      .files = keys.signer.sign_content(SignaturePurpose::kNodeFiles, encode_record(RecordType::kNodeFiles, files)),
-      .ticket = seal_ticket(derive_management_key(keys.management_secret, files.node), files.serial, keys.mesh_key)};
+  return {.id = files.node,
+          .files_digest = compute_files_digest(files.text),
+          .files = keys.signer.sign_content(SignaturePurpose::kNodeFiles, encode_record(RecordType::kNodeFiles, files)),
+          .ticket = seal_ticket(derive_management_key(keys.management_secret, files.node, key_generation), files.serial,
+                                keys.mesh_key)};
 }
 
 std::optional<NodeFiles> parse_node_files(ByteView content) {

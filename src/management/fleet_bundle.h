@@ -56,7 +56,7 @@ struct FleetKeys {
 
 std::uint64_t compute_files_digest(const NodeConfigText& text);
 // Leaves `neighbors` empty. Ignores `files.text` for a gateway.
-FleetNode make_fleet_node(const FleetKeys& keys, const NodeFiles& files);
+FleetNode make_fleet_node(const FleetKeys& keys, const NodeFiles& files, std::uint32_t key_generation = 0);
 // Does not verify the signature.
 std::optional<NodeFiles> parse_node_files(ByteView content);
 

@@ -17,11 +17,14 @@ enum class UpdateState : std::uint8_t {
   kUnreachable,
   kReverted,
   kRefused,
+  // It takes no files or releases from a gateway, and no ticket.
+  kUnmanaged,
   // The rollout has halted before its turn, or the release has no program for it.
   kSkipped,
 };
 
-inline constexpr std::array kUpdateStateNames{"current", "updating", "unreachable", "reverted", "refused", "skipped"};
+inline constexpr std::array kUpdateStateNames{"current", "updating",  "unreachable", "reverted",
+                                              "refused", "unmanaged", "skipped"};
 
 constexpr std::string_view to_string(UpdateState state) {
   return kUpdateStateNames.at(static_cast<std::size_t>(state));
@@ -35,7 +38,7 @@ inline std::optional<UpdateState> parse_update_state(std::string_view text) {
 struct NodeProgress {
   NodeId node;
   UpdateState state = UpdateState::kCurrent;
-  // For kReverted and kRefused.
+  // For kReverted, kRefused and kUnmanaged.
   std::string reason;
 };
 
@@ -56,7 +59,9 @@ struct RolloutProgress {
   // Nothing more happens until a node returns or the operator acts.
   [[nodiscard]] bool is_settled() const { return count_nodes(UpdateState::kUpdating) == 0; }
   [[nodiscard]] bool has_failed() const {
-    return is_halted || count_nodes(UpdateState::kReverted) + count_nodes(UpdateState::kRefused) > 0;
+    return is_halted || count_nodes(UpdateState::kReverted) + count_nodes(UpdateState::kRefused) +
+                                count_nodes(UpdateState::kUnmanaged) >
+                            0;
   }
 };
 

@@ -20,7 +20,7 @@ bool launch_release(FileSystem& file_system, std::string_view installed_version,
     if (!error) return true;
     slots.revert_trial(*error);
   }
-  return state.confirmed && !run_slot(*state.confirmed, std::nullopt);
+  return state.confirmed && slots.count_confirmed_start() && !run_slot(*state.confirmed, std::nullopt);
 }
 
 }  // namespace ridgeline

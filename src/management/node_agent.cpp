@@ -62,6 +62,7 @@ NodeStatus NodeAgent::sync_state(MonotonicTime now, const SyncRequest& request) 
   std::string files_refusal = catch_refusal([&] { sync_files(now, request); });
   std::string release_refusal = catch_refusal([&] { sync_release(now, request); });
   restart_revert_timers(now);
+  release_.record_contact();
   call_request_time_ = kNever;
   if (request.is_rolling_out) {
     if (rollout_end_time_ < now) notification_time_ = now + Duration{random_.draw_index(kPathRenewalInterval / 1us)};

@@ -21,6 +21,7 @@ class ReleaseUpdater {
   // Duplicates included.
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
 
+  void record_contact() { slots_.record_contact(); }
   // These throw std::exception, with the reason, if they refuse.
   void fetch_release(const SignedBytes& signed_manifest);
   // Returns true if the node must restart.

@@ -101,7 +101,7 @@ bool Rollout::is_lost(MonotonicTime now, const Entry& entry) const {
 
 UpdateState Rollout::get_state(MonotonicTime now, std::uint32_t index, Track track) const {
   const Entry& entry = entries_[index];
-  if (!entry.refusals[track].empty()) return UpdateState::kRefused;
+  if (!entry.refusals[track].empty()) return entry.status ? UpdateState::kRefused : UpdateState::kUnmanaged;
   if (entry.wave_track == track) return is_lost(now, entry) ? UpdateState::kUnreachable : UpdateState::kUpdating;
   const bool is_on_trial = entry.status && get_slot(*entry.status, track).is_on_trial;
   if (is_running(index, track) && !is_on_trial) return UpdateState::kCurrent;

@@ -48,6 +48,17 @@ void TrialSlots::count_start() {
   if (!save_state(std::move(state))) revert_trial("the data directory is not writable");
 }
 
+bool TrialSlots::count_confirmed_start() {
+  State state = state_;
+  state.start_count = (state.start_count + 1) % (kMaxStartCount + 1);
+  return !save_state(std::move(state)) || state_.start_count > 0;
+}
+
+void TrialSlots::record_contact() {
+  if (state_.trial || std::exchange(state_.start_count, 0) == 0) return;
+  save_state(state_);
+}
+
 bool TrialSlots::start_trial(Slot slot, Duration revert_timeout) {
   RIDGELINE_CHECK(!state_.trial);
   return save_state({.base_digest = state_.base_digest,
@@ -60,6 +71,7 @@ bool TrialSlots::start_trial(Slot slot, Duration revert_timeout) {
 bool TrialSlots::confirm_trial() {
   State state = state_;
   state.confirmed = std::exchange(state.trial, std::nullopt);
+  state.start_count = 0;
   return save_state(std::move(state));
 }
 
@@ -69,6 +81,7 @@ void TrialSlots::revert_trial(std::string reason) {
   state_.revert_reason = std::move(reason);
   state_.revert_reason.resize(std::min(state_.revert_reason.size(), kMaxReasonBytes));
   state_.trial.reset();
+  state_.start_count = 0;
   save_state(state_);
 }
 

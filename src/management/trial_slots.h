@@ -43,6 +43,11 @@ class TrialSlots {
   void set_base_digest(std::uint64_t base_digest);
   // Call once for each start of the node. Reverts a trial that has used its starts, or whose start cannot be counted.
   void count_start();
+  // Call for a start of the confirmed slot. Returns false after every kMaxStartCount starts without
+  // record_contact(), so that the installed version gets a turn.
+  bool count_confirmed_start();
+  // A gateway has called.
+  void record_contact();
   // Requires that there is no trial.
   bool start_trial(Slot slot, Duration revert_timeout);
   bool confirm_trial();

@@ -39,7 +39,8 @@ FleetBundle make_bundle(const Registry& registry, const Plan& plan, const std::v
   FleetBundle bundle{registry.fleet_serial, plan.settings.management, std::vector<FleetNode>(sites.size())};
   run_in_parallel(sites.size(), [&](std::size_t index) {
     const PlannedSite& site = plan.sites[sites[index]];
-    FleetNode& node = bundle.nodes[index] = make_fleet_node(keys, {site.id, bundle.serial, texts[sites[index]]});
+    FleetNode& node = bundle.nodes[index] = make_fleet_node(keys, {site.id, bundle.serial, texts[sites[index]]},
+                                                            registry.entries.at(site.id).key_generation);
     for (const std::uint32_t neighbor : site.neighbors) node.neighbors.push_back(node_indexes[neighbor]);
     std::ranges::sort(node.neighbors);
   });

@@ -57,6 +57,7 @@ NodeWriter::NodeWriter(const Plan& plan, const Registry& registry, const Network
     if (has_site) sites.sites.push_back(entry.site);
     if (has_site || !entry.is_removed) sites.site_ids[id] = entry.label;
     if (entry.is_removed && is_wired(id.role)) retired_nodes_.insert(id);
+    if (!entry.is_removed && entry.key_generation > 0) key_generations_[id] = entry.key_generation;
   }
   for (const auto& [id, gateway] : network.gateways) http_directory_.gateway_urls.push_back(gateway.url);
   auto sites_future = std::async(std::launch::async, format_sites, std::cref(sites));
@@ -76,7 +77,8 @@ NodeConfig NodeWriter::make_config(const PlannedSite& site) const {
   config.is_viewer_gateway = site.is_viewer_gateway;
   if (site.has_radio()) add_radio(site, config);
   if (!is_wired(site.id.role)) {
-    config.management_key = derive_management_key(*registry_.management_secret, site.id);
+    config.management_key =
+        derive_management_key(*registry_.management_secret, site.id, registry_.entries.at(site.id).key_generation);
     config.signing_public_key = registry_.signing_public_key;
   }
   if (site.is_viewer_gateway) config.mesh.position = compute_position(site);
@@ -131,6 +133,7 @@ void NodeWriter::add_gateway(NodeConfig& config) const {
     http.tls_private_key_file = kGatewayPrivateKeyFile;
   }
   http.directory = http_directory_;
+  config.key_generations = key_generations_;
   config.sites_file = kSitesFileName;
   config.management_secret = registry_.management_secret;
 }

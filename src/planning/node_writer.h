@@ -46,6 +46,7 @@ class NodeWriter {
   // Without the sites.
   HttpDirectory http_directory_;
   std::set<NodeId> retired_nodes_;
+  std::map<NodeId, std::uint32_t> key_generations_;
   std::string sites_text_;
   std::string placement_text_;
   std::string camera_keys_text_;

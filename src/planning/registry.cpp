@@ -91,7 +91,8 @@ std::set<NodeId> register_sites(Registry& registry, Plan& plan) {
     const MapSite previous = entry.site;
     entry = {.label = site.label,
              .site = {site.id, site.name, latitude, longitude, site.bearing_degrees, site.field_of_view_degrees},
-             .camera_key = entry.camera_key};
+             .camera_key = entry.camera_key,
+             .key_generation = entry.key_generation};
     entry.site.realignment_time = previous.realignment_time;
     entry.site.is_steerable = site.steering.has_value();
     if (role == Role::kCamera && known != ids_by_label.end() && is_realigned(previous, entry.site)) {
@@ -121,6 +122,7 @@ void remove_sites(Registry& registry, const std::set<NodeId>& listed_ids, const 
       registry.placement.retired_nodes.insert(id.index);
     }
     if (!entry.is_removed && !confirmed_labels.contains(entry.label)) missing_sites.push_back(description);
+    if (!entry.is_removed && !is_wired(id.role)) ++entry.key_generation;
     entry.is_removed = true;
     entry.camera_key.reset();
   }
@@ -177,6 +179,7 @@ Registry load_registry(const std::filesystem::path& path) {
                         .is_removed = table.find_bool("removed").value_or(false),
                         .site = read_map_site(table)};
     if (entry.site.id.role == Role::kCamera && !entry.is_removed) entry.camera_key = read_key(table, "camera_key");
+    entry.key_generation = table.find_integer("key_generation", 0, 1 << 30).value_or(0);
     if (!registry.entries.emplace(entry.site.id, entry).second) table.throw_error("node", "is listed twice");
     if (entry.is_removed && entry.site.id.role == Role::kArchive)
       registry.placement.retired_nodes.insert(entry.site.id.index);
@@ -195,6 +198,7 @@ std::string format_registry_sites(const Registry& registry) {
     table.insert("id", entry.label);
     if (entry.is_removed) table.insert("removed", true);
     if (entry.camera_key) table.insert("camera_key", format_key(*entry.camera_key));
+    if (entry.key_generation > 0) table.insert("key_generation", entry.key_generation);
     sites.push_back(std::move(table));
   }
   toml::table root{{"site", std::move(sites)}};

@@ -15,6 +15,8 @@ struct RegistryEntry {
   MapSite site;
   // For a camera that is not removed.
   std::optional<Key> camera_key;
+  // Of its management key. A removal raises it, so that the row's return does not revive a stolen node.
+  std::uint32_t key_generation = 0;
 };
 
 struct Registry {

@@ -194,6 +194,15 @@ class FleetTest(unittest.TestCase):
         self.assertFalse(has_mesh_key("SIDE"))
         self.assertNotIn("newer mesh key", fleet.read_log("SIDE"))
 
+        # The row returns for new hardware, and the old node must stay out until it has the new files.
+        fleet.sites["SIDE"] = ["relay", "R3", ""]
+        self.assertIn("unreachable: SIDE", fleet.apply_plan())
+        self.assertNotIn("newer mesh key", fleet.read_log("SIDE"))
+        Path("reachable", fleet.nodes["SIDE"]["directory"]).touch()
+        fleet.apply_plan("--ssh", "SIDE")
+        fleet.end_bench_access()
+        fleet.wait_until_current()
+
     def test_a_release_replaces_the_programs_and_one_that_exits_or_hangs_halts(self):
         fleet = self.fleet
         paths = {role: Path(f"release/ridgeline-{role}") for role in ("relay", "camera")}

@@ -278,6 +278,21 @@ TEST_F(AgentTest, ReturnsToTheConfirmedReleaseWithoutAGatewayOrAfterThreeStarts)
   EXPECT_EQ(call_node().release.reverted_serial, 7);
 }
 
+TEST_F(AgentTest, TheInstalledProgramGetsATurnIfAConfirmedReleaseKeepsRestartingUncalled) {
+  install_release(5);
+  for (const bool is_called : {true, false}) {
+    for (int start_count = 0; start_count < TrialSlots::kMaxStartCount; ++start_count) {
+      cut_power();
+      ASSERT_EQ(running_program, make_program(5));
+    }
+    if (is_called) call_node();
+  }
+  cut_power();
+  EXPECT_THAT(running_program, testing::IsEmpty());
+  cut_power();
+  EXPECT_EQ(running_program, make_program(5));
+}
+
 TEST_F(AgentTest, RefusesAReleaseThatIsUnsignedOrOlder) {
   install_release(5);
   cut_power();

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "config/config_fields.h"
+#include "config/desired_state_files.h"
 #include "gateway/http/credentials.h"
 #include "management/channel_packets.h"
 #include "planning/certificate.h"
@@ -180,6 +181,35 @@ TEST_F(ProvisionTest, ARemovedCameraLosesItsKeyAndKeepsItsIdAndSite) {
   EXPECT_THAT(provision_sites(kHeader + kOtherSites + "c3,camera,0,0.04\n"), testing::Contains("install camera-2"));
   EXPECT_THAT(provision_sites(kSites + "c3,camera,0,0.04\n"), testing::Contains("install camera-0"));
   EXPECT_NE(load_node("camera-0").camera_key, revoked_key);
+}
+
+TEST_F(ProvisionTest, ARowThatReturnsGetsAManagementKeyThatTheRemovedNodeLacks) {
+  provision_sites(kSites);
+  const NodeConfig stolen = load_node("camera-0");
+  provision_sites(kHeader + kOtherSites, {.removed_labels = {"c1"}});
+  provision_sites(kSites);
+  const NodeConfig gateway = load_node("gateway-0");
+  const Key key = derive_management_key(*gateway.management_secret, stolen.id, gateway.key_generations.at(stolen.id));
+  EXPECT_EQ(load_node("camera-0").management_key, key);
+  EXPECT_NE(stolen.management_key, key);
+  const FleetBundle bundle = *load_desired_state(output_directory / "nodes/gateway-0").bundle;
+  EXPECT_EQ(std::ranges::find(bundle.nodes, stolen.id, &FleetNode::id)->ticket,
+            seal_ticket(key, bundle.serial, gateway.mesh.mesh_key));
+}
+
+TEST_F(ProvisionTest, NoNodeHasTheSigningKeyAndARestoreKeepsIt) {
+  provision_sites(kSites);
+  const std::string backup = read_file("registry.toml");
+  const Key key = load_registry(output_directory / "registry.toml").signing_key.value();
+  provision_sites(kSites + "r2,relay,0,0.01\n");
+  for (const auto& [path, text] : read_files())
+    EXPECT_EQ(text.find(format_key(key)) != std::string::npos, path == output_directory / "registry.toml") << path;
+  const std::uint64_t serial = load_desired_state(output_directory / "nodes/gateway-0").bundle->serial;
+  restore_backup(backup, "gateway-0");
+  provision_sites(kSites + "r2,relay,0,0.01\nr3,relay,0,0.03\n");
+  const FleetBundle bundle = *load_desired_state(output_directory / "nodes/gateway-0").bundle;
+  EXPECT_GT(bundle.serial, serial);
+  EXPECT_TRUE(is_signed_by(Signer(key).get_public_key(), SignaturePurpose::kNodeFiles, bundle.nodes.front().files));
 }
 
 TEST_F(ProvisionTest, ANewKeyRestartsOnlyItsHolders) {

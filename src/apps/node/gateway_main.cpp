@@ -10,6 +10,7 @@
 #include "gateway/http/io_threads.h"
 #include "gateway/http/tls_identity.h"
 #include "gateway/radio_thread/threaded_receiver.h"
+#include "management/channel_client.h"
 #include "runtime/program.h"
 #include "terrain/terrain_file.h"
 
@@ -92,10 +93,12 @@ void run_gateway(NodeProcess& process) {
     });
   };
   reload_desired_state();
+  gateway.get_control_channel().set_key_generations(config.key_generations);
   runtime.start_node(gateway, [&](const NodeConfig& new_config) {
     server->reload(new_config.http.directory);
     if (receiver != nullptr) receiver->set_neighbors(new_config.radio.neighbors);
     gateway.set_camera_keys(runtime.get_loop().get_now(), new_config.camera_keys);
+    gateway.get_control_channel().set_key_generations(new_config.key_generations);
     reload_desired_state();
   });
   server->start(gateway);
