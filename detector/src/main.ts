@@ -81,7 +81,9 @@ async function createScanner(): Promise<CameraScanner | undefined> {
   const ownToken = values["token-file"] && (await useFile(values["token-file"], readText));
   const client = await useFile(values.endpoints, (path) => {
     const { gateways = [], token = "" } = JSON.parse(readText(path)) as { gateways?: string[]; token?: string };
-    return new GatewayClient(gateways, ownToken ?? token);
+    // Each shard prefers another gateway, which decodes its snapshots.
+    const offset = options.shardIndex % gateways.length;
+    return new GatewayClient([...gateways.slice(offset), ...gateways.slice(0, offset)], ownToken ?? token);
   });
   return new CameraScanner(
     client,

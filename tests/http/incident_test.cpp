@@ -17,8 +17,9 @@ TEST_F(IncidentApiTest, DetectionIsLocatedConfirmedPinnedAndHeld) {
   const Json result = post_detection(detection);
   EXPECT_EQ(result["outcome"], "created");
   EXPECT_EQ(result["bearing_deg"], 270);
-  EXPECT_EQ(post_detection(detection, 1)["incident"], result["incident"]);
   const std::string path = "incidents/" + result["incident"].get<std::string>();
+  ASSERT_TRUE(wait_until([&] { return get_json(path, 1).contains("id"); }));
+  EXPECT_EQ(post_detection(detection, 1)["incident"], result["incident"]);
   // The base is 5.57 degrees below a mast of 100 m, so 1,026 m to the west.
   EXPECT_NEAR(get_json(path)["position"]["longitude_deg"].get<double>(), -120.26193, 1e-4);
   EXPECT_EQ(get_json("incidents.geojson")["features"], Json::array());

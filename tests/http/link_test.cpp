@@ -16,6 +16,8 @@ TEST_F(LinkTest, OpensOneIncidentAndNothingElse) {
   gateways[0]->inject_live_block(make_blocks(10).front());
   const Json incident = post_json("incidents", {{"name", "Butte"}, {"cameras", {3}}, {"note", "Gate code 4711"}});
   const Json link = post_json("links", {{"name", "Public"}, {"incident", incident["id"]}});
+  ASSERT_TRUE(
+      wait_until([&] { return open_link(link).result_int() == 200 && open_link(link, "", 1).result_int() == 200; }));
   const HttpResponse page = open_link(link, "", 1);
   EXPECT_EQ(page[http::field::cache_control], "public, max-age=5");
   EXPECT_EQ(parse_body(page)["incident"]["name"], "Butte");

@@ -28,14 +28,24 @@ class WebhookTest : public IncidentFixture {
     asio::ip::tcp::socket socket(io_context_);
     boost::system::error_code error;
     EXPECT_TRUE(wait_until([&] { return !acceptor_.accept(socket, error); }));
+    if (!tls_context) return answer_request(socket, status);
+    asio::ssl::stream<asio::ip::tcp::socket&> stream(socket, *tls_context);
+    stream.handshake(asio::ssl::stream_base::server);
+    return answer_request(stream, status);
+  }
+
+  std::optional<asio::ssl::context> tls_context;
+
+ private:
+  template <typename Stream>
+  static HttpRequest answer_request(Stream& stream, http::status status) {
     boost::beast::flat_buffer buffer;
     HttpRequest request;
-    http::read(socket, buffer, request);
-    http::write(socket, HttpResponse(status, 11));
+    http::read(stream, buffer, request);
+    http::write(stream, HttpResponse(status, 11));
     return request;
   }
 
- private:
   asio::io_context io_context_;
   asio::ip::tcp::acceptor acceptor_{io_context_, {asio::ip::address_v4::loopback(), 0}};
 };
@@ -61,7 +71,9 @@ TEST_F(WebhookTest, ConfirmationIsSignedAndRetriedByTheNextGateway) {
   stop_first_gateway();
   EXPECT_EQ(answer_request(http::status::no_content)["webhook-id"], first["webhook-id"]);
   post_json(path + "/changes", {{"state", "contained"}}, 1);
-  EXPECT_EQ(Json::parse(answer_request(http::status::ok).body())["type"], "incident.contained");
+  // On a slow host, the first gateway's last attempt may have taken the previous answer.
+  EXPECT_TRUE(
+      wait_until([&] { return Json::parse(answer_request(http::status::ok).body())["type"] == "incident.contained"; }));
   EXPECT_TRUE(wait_until([&] {
     return testing::Value(send_request(http::verb::get, "/metrics", kViewerToken, {}, "", 1).body(),
                           testing::ContainsRegex("webhook_pending_seconds.host[^ ]* 0\n"));
@@ -78,6 +90,27 @@ TEST_F(WebhookTest, ReloadAddsAWebhookThatAlsoGetsAlarms) {
   EXPECT_EQ(Json::parse(answer_request(http::status::ok).body())["type"], "incident.unconfirmed");
   post_json(path + "/changes", {{"state", "dismissed"}});
   EXPECT_EQ(Json::parse(answer_request(http::status::ok).body())["type"], "incident.dismissed");
+}
+
+TEST_F(WebhookTest, ReceiverNeedsACertificateThatTheHostTrustsForItsAddress) {
+  for (const char* address : {"127.0.0.1", "127.0.0.2"}) {
+    run_command(
+        fmt::format("openssl req -x509 -newkey ed25519 -nodes -keyout {0}.key -out {0}.pem -subj /CN={0} "
+                    "-addext subjectAltName=IP:{0} && cat {0}.pem >> trusted.pem",
+                    address));
+  }
+  const auto use_certificate = [&](const std::string& address) {
+    tls_context.emplace(asio::ssl::context::tls_server).use_certificate_chain_file(get_path(address + ".pem"));
+    tls_context->use_private_key_file(get_path(address + ".key"), asio::ssl::context::pem);
+  };
+  ::setenv("SSL_CERT_FILE", get_path("trusted.pem").c_str(), 1);
+  config.directory.webhooks[0].url.insert(4, "s");
+  start_cluster();
+  post_json("incidents", {{"cameras", {3}}});
+  use_certificate("127.0.0.2");
+  EXPECT_THROW(answer_request(http::status::ok), boost::system::system_error);
+  use_certificate("127.0.0.1");
+  EXPECT_EQ(Json::parse(answer_request(http::status::ok).body())["type"], "incident.confirmed");
 }
 
 // Only parses them.

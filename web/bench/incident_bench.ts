@@ -204,13 +204,16 @@ try {
   await page.waitForSelector(".header");
   await measureNavigation(page, "#/wall?cameras=0,1,2,3", ".wall [data-state=live]");
   await sleep(3000);
-  await measureLoad(page, "No load");
-  await measureLoad(page, "A crowd", (index) => [`shared/${token}${index % 2 ? "" : "/picture.jpg"}`]);
-  await measureLoad(page, "A flood of detections", (index) => {
+  const makeDetection = (index: number): [string, object] => {
     const left = 0.9 * Math.random();
     const box = { left, top: 0.4, right: left + 0.02, bottom: 0.5 };
     return ["detections", { camera: index % CAMERA_COUNT, time: new Date().toISOString(), box, score: 0.5 }];
-  });
+  };
+  for (let round = 0; round < 3; ++round) {
+    await measureLoad(page, "No load");
+    await measureLoad(page, "A crowd", (index) => [`shared/${token}${index % 2 ? "" : "/picture.jpg"}`]);
+    await measureLoad(page, "A flood of detections", makeDetection);
+  }
 } finally {
   await browser.close();
   await cluster.stop();

@@ -56,7 +56,8 @@ std::string sign_webhook(ByteView key, std::string_view message_id, std::int64_t
          sodium_bin2base64(encoded.data(), encoded.size(), mac.data(), mac.size(), sodium_base64_VARIANT_ORIGINAL);
 }
 
-Task<std::string> post_webhook(WebhookTarget target, std::string message_id, UtcTime now, std::string body) {
+Task<std::string> post_webhook(WebhookTarget target, asio::ssl::context& tls_context, std::string message_id,
+                               UtcTime now, std::string body) {
   const std::int64_t unix_time_s = now.time_since_epoch() / 1s;
   HttpRequest request(http::verb::post, target.path, 11, body);
   request.set(http::field::host, target.address.authority);
@@ -69,7 +70,6 @@ Task<std::string> post_webhook(WebhookTarget target, std::string message_id, Utc
   request.prepare_payload();
 
   const asio::any_io_executor executor = co_await asio::this_coro::executor;
-  asio::ssl::context tls_context = make_client_tls_context({});
   const auto stream = std::make_shared<ByteStream>(ByteStream::Socket(executor));
   asio::steady_timer timer(executor, kTimeout);
   timer.async_wait([weak_stream = std::weak_ptr(stream)](const boost::system::error_code& /*error*/) {

@@ -28,7 +28,7 @@ class WebhookJob final : public IncidentJob {
                                           {"timestamp", format_utc(incident->revision_time)},
                                           {"data", describe_feature(*directory_, *incident)}});
     const std::string message_id = fmt::format("{}-{}", format_record_id(incident->id), incident->revision);
-    const std::string error = co_await post_webhook(target_, message_id, server_.get_utc(), body);
+    const std::string error = co_await post_webhook(target_, tls_context_, message_id, server_.get_utc(), body);
     if (std::exchange(last_error_, error) != error) {
       spdlog::log(error.empty() ? spdlog::level::info : spdlog::level::warn, "the webhook at {} {}{}",
                   target_.address.authority, error.empty() ? "works again" : "fails: ", error);
@@ -43,6 +43,8 @@ class WebhookJob final : public IncidentJob {
   ServerState& server_;
   std::shared_ptr<const DirectoryIndex> directory_;
   WebhookTarget target_;
+  asio::ssl::context tls_context_ =
+      make_client_tls_context({{(target_.address.uses_tls ? "https://" : "http://") + target_.address.authority}});
   std::string last_error_;
 };
 

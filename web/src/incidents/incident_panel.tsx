@@ -56,7 +56,7 @@ export function IncidentPanel({ incident, changes }: { incident: Incident; chang
       .then(() => showToast(`${STATE_LABELS[next]} for everyone: ${name}.`), showError)
       .finally(() => setBusy(false));
   };
-  const nextAlarm = state === "unconfirmed" ? undefined : backend.incidents.alarms.value.at(-1);
+  const nextAlarm = state === "unconfirmed" ? undefined : backend.incidents.alarms.value[0];
   return (
     <aside class="panel incident-panel">
       <header>

@@ -25,8 +25,9 @@ export class IncidentStore {
   private readonly sorted = computed(() =>
     [...(this.byId.value?.values() ?? [])].sort((left, right) => Date.parse(right.started) - Date.parse(left.started)),
   );
-  /** These three are newest first. */
-  readonly alarms = computed(() => this.sorted.value.filter(({ state }) => state === "unconfirmed"));
+  /** Oldest first, so that a new one moves nothing under the pointer. */
+  readonly alarms = computed(() => this.sorted.value.filter(({ state }) => state === "unconfirmed").reverse());
+  /** These two are newest first. */
   readonly active = computed(() => this.sorted.value.filter(isActive));
   readonly ended = computed(() => this.sorted.value.filter((incident) => !isOpen(incident)));
   readonly detectors = signal<Detector[]>([]);

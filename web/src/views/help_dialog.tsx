@@ -4,7 +4,7 @@ import { Dialog } from "./dialog";
 const SHORTCUTS: Record<string, [keys: string, action: string][]> = {
   Anywhere: [
     ["W O M", "Wall, overview, map"],
-    ["I", "Incidents, at the newest alarm"],
+    ["I", "Incidents, at the first alarm"],
     ["/", "Search, or go to a time or to coordinates"],
     ["1 … 9", "Show a saved group"],
     ["B", "Take bearings"],

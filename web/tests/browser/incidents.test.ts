@@ -40,7 +40,7 @@ describe("incidents", () => {
       await waitUntil("it has sounded", () => page.evaluate("toneCount > 0 && document.title.startsWith('(1) Smoke')"));
       await assertNoMarkup(page);
     }
-    await clickButton(second, "Silence");
+    for (const page of [first, second]) await clickButton(page, "Silence");
     await second.waitForSelector(".alarm-bar[data-sounding=false]");
 
     await fixture.waitForFootage(1, 14_000);
