@@ -13,7 +13,7 @@
 namespace ridgeline {
 namespace {
 
-// The default of the `tick_ms` switch.
+// The tick of a radio node on a busy host.
 constexpr Duration kTickInterval = 2ms;
 constexpr Duration kBootSpread = 2s;
 constexpr double kBitrateSpread = 0.3;

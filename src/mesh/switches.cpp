@@ -24,9 +24,10 @@ void parse_choice(const std::string& name, const std::string& value, const Choic
   target = static_cast<T>(std::ranges::find(choices, value) - choices.begin());
 }
 
-void parse_milliseconds(const std::string& name, const std::string& value, const Choices& choices, Duration& target) {
+void parse_milliseconds(const std::string& name, const std::string& value, const Choices& choices,
+                        std::optional<Duration>& target) {
   validate_choice(name, value, choices);
-  target = std::stoi(value) * 1ms;
+  target = value == "auto" ? std::nullopt : std::optional<Duration>(std::stoi(value) * 1ms);
 }
 
 void apply_switch(const std::string& name, const std::string& value, Switches& switches) {
@@ -39,7 +40,7 @@ void apply_switch(const std::string& name, const std::string& value, Switches& s
   }
   if (name == "substream") return parse_choice(name, value, {"off", "on"}, switches.has_substream);
   if (name == "repair") return parse_choice(name, value, {"off", "on"}, switches.has_repair);
-  if (name == "tick_ms") return parse_milliseconds(name, value, {"2", "1", "3", "4"}, switches.tick_interval);
+  if (name == "tick_ms") return parse_milliseconds(name, value, {"auto", "1", "2", "3", "4"}, switches.tick_interval);
 
   throw ConfigError(fmt::format("unknown key {}", name));
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "core/units.h"
 #include "mesh/mesh_config.h"
 
@@ -28,10 +30,10 @@ struct Switches {
   // them only to measure the other's gain (journal/camera-protocol.md).
   bool has_substream = true;
   bool has_repair = true;
-  // The grid on which a relay or camera wakes. 1 ms cuts latency by 18 ms and airtime by 2%, for a fifth more CPU time;
-  // use it where power is plentiful. 4 ms saves 14% of the CPU time, but adds 25 ms and 4%; use it on a slow processor
-  // or a host with too few cores (journal/runtime.md).
-  Duration tick_interval = 2ms;
+  // The grid on which a relay or camera wakes. Empty lets WakeupPolicy choose 1 or 2 ms. A fixed 2 ms saves a sixth of
+  // the CPU time of 1 ms and adds 17 ms, and 4 ms saves another 14% and adds 25 ms; use them on a slow processor or
+  // where power is scarce (journal/runtime.md).
+  std::optional<Duration> tick_interval;
 };
 
 // Throws ConfigError on an invalid switch.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <thread>
 
 #include "media/rtsp_server_process.h"
@@ -105,6 +106,18 @@ class RtspSourceTest : public VideoFixture {
   std::unique_ptr<VideoSource> source;
   Frames frames;
 };
+
+TEST_F(RtspSourceTest, AnnouncesEachFrameToACallerThatDoesNotPoll) {
+  encode_video("video.mp4", kH264, 31);
+  start_server();
+  const auto announcement_count = std::make_shared<std::atomic<int>>();
+  config.on_readable = [announcement_count] { ++*announcement_count; };
+  source = open_source(config);
+  const MonotonicTime now{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
+  EXPECT_FALSE(source->read_frame(now));
+  ASSERT_TRUE(wait_until([&] { return *announcement_count >= 30; }));
+  expect_first_30_frames();
+}
 
 TEST_F(RtspSourceTest, TakesParameterSetsFromTheSdp) {
   encode_video("video.mp4", kH264, 31);

@@ -118,7 +118,7 @@ TEST_F(UdpTest, CountsFramesForUnknownNeighborAndKernelDrops) {
 
 TEST_F(UdpTest, RadioLoopWakesForFramesAndDeadlines) {
   const ProcessClock clock;
-  RadioLoop loop(node, receiver, clock, 2ms);
+  RadioLoop loop(node, receiver, clock, WakeupPolicy());
   node.deadline = clock.get_now() + 30ms;
   sender.get_radio().send(kStart, kReceiverId, Bytes(5));
   sender.flush();
@@ -138,7 +138,7 @@ TEST_F(UdpTest, RadioLoopWakesForFramesAndDeadlines) {
 
 TEST_F(UdpTest, IdleRadioLoopWakesOnceForALoneFrame) {
   const ProcessClock clock;
-  RadioLoop loop(node, receiver, clock, 2ms);
+  RadioLoop loop(node, receiver, clock, WakeupPolicy());
   const auto send_frame = [&] {
     sender.get_radio().send(kStart, kReceiverId, Bytes(5));
     sender.flush();
@@ -152,6 +152,21 @@ TEST_F(UdpTest, IdleRadioLoopWakesOnceForALoneFrame) {
   loop.run_once();
   loop.run_once();
   EXPECT_EQ(node.frames.size(), 2) << "the first call must sleep until the second frame";
+}
+
+TEST_F(UdpTest, RadioLoopPollsItsNodeOnRequest) {
+  const ProcessClock clock;
+  PollRequest request;
+  RadioLoop loop(node, receiver, clock, WakeupPolicy(), &request);
+  const std::jthread requester([&](const std::stop_token& stop_token) {
+    for (; !stop_token.stop_requested(); request.submit()) std::this_thread::sleep_for(20ms);
+  });
+  // The node has no input and no deadline.
+  for (int count = 0; count < 4; ++count) {
+    node.last_poll_time = kDistantPast;
+    loop.run_once();
+    EXPECT_NE(node.last_poll_time, kDistantPast) << count;
+  }
 }
 
 TEST_F(UdpTest, EventLoopWakesForFramesAndDeadlines) {

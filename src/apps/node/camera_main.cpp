@@ -12,8 +12,14 @@ namespace ridgeline {
 namespace {
 
 std::unique_ptr<VideoSource> open_configured_source(const VideoConfig& video, const std::string& location,
-                                                    WarningHandler on_warning = {}) {
-  return open_video_source({location, video.user, video.password, video.certificate_sha256, std::move(on_warning)});
+                                                    WarningHandler on_warning = {},
+                                                    std::function<void()> on_readable = {}) {
+  return open_video_source({.location = location,
+                            .user = video.user,
+                            .password = video.password,
+                            .certificate_sha256 = video.certificate_sha256,
+                            .on_warning = std::move(on_warning),
+                            .on_readable = std::move(on_readable)});
 }
 
 PtzCamera make_configured_ptz(const NodeConfig& config) {
@@ -44,6 +50,7 @@ void run_camera(NodeProcess& process) {
   NodeContext context = process.make_context();
   boost::asio::thread_pool disk_thread(1);
   context.run_in_background = [&](std::function<void()> task) { boost::asio::post(disk_thread, std::move(task)); };
+  PollRequest poll_request;
   std::unique_ptr<VideoSource> source;
   std::unique_ptr<VideoSource> substream_source;
   PtzCamera ptz = make_configured_ptz(config);
@@ -59,18 +66,21 @@ void run_camera(NodeProcess& process) {
     source = std::move(camera.main_stream);
     substream_source = std::move(camera.substream);
   } else {
-    source = open_configured_source(config.video, config.video.source,
-                                    [&process](const std::string& message) { process.log_source_error(message); });
+    const auto request_poll = [&poll_request] { poll_request.submit(); };
+    source = open_configured_source(
+        config.video, config.video.source,
+        [&process](const std::string& message) { process.log_source_error(message); }, request_poll);
     if (!config.video.substream_source.empty()) {
       substream_source = open_configured_source(
           config.video, config.video.substream_source,
-          [&process](const std::string& message) { process.log_source_error("substream: " + message); });
+          [&process](const std::string& message) { process.log_source_error("substream: " + message); }, request_poll);
     }
   }
   const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes,
                                    [&process](const std::string& message) { process.log_message(message); },
                                    read_host_boot_id(process)};
-  process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source), ptz));
+  process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source), ptz),
+                         &poll_request);
 }
 
 }  // namespace

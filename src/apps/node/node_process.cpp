@@ -254,9 +254,9 @@ void NodeProcess::stop_process(Node& node, int signal_number) {
   std::raise(signal_number);
 }
 
-void NodeProcess::run_radio_node(Node& node) {
+void NodeProcess::run_radio_node(Node& node, PollRequest* poll_request) {
   RadioLoop loop(platform_->wrap_node(node), *radio_, platform_->get_clock(),
-                 parse_switches(config_.mesh.protocol).tick_interval);
+                 WakeupPolicy(parse_switches(config_.mesh.protocol).tick_interval), poll_request);
   // Returns the parsers' garbage to the kernel.
   ::malloc_trim(0);
   if (file_system_) {

@@ -9,6 +9,7 @@
 #include "management/recent_log.h"
 #include "runtime/host_sensors.h"
 #include "runtime/platform.h"
+#include "runtime/poll_request.h"
 
 namespace ridgeline {
 
@@ -50,7 +51,7 @@ class NodeProcess final : private ManagedNode, private FilesHost {
   // Stops `node`, and ends the process by the default action of `signal_number`.
   void stop_process(Node& node, int signal_number);
   // Runs a relay or a camera until the process is killed. On SIGTERM or SIGINT, a camera first stops its node.
-  [[noreturn]] void run_radio_node(Node& node);
+  [[noreturn]] void run_radio_node(Node& node, PollRequest* poll_request = nullptr);
 
  private:
   [[nodiscard]] LogResponse read_log(MonotonicTime now) const override { return recent_log_->read_lines(now); }

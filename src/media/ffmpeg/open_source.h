@@ -25,6 +25,9 @@ struct VideoSourceConfig {
   // RTSP only. The source reconnects if a playing camera neither sends nor answers for this long. Its other timeouts
   // are multiples of this one.
   Duration stall_timeout = 5s;
+  // RTSP only, and optional. Called on the source's thread when read_frame() has a frame or a warning to pass on.
+  // Without it, get_next_read_time() asks for a read every 10 ms.
+  std::function<void()> on_readable;
 };
 
 // Opens the first H.264 or H.265 track of config.location.

@@ -16,6 +16,8 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
+// With on_readable, a read only notices a change of get_pause_cause().
+constexpr Duration kIdlePollInterval = 250ms;
 constexpr Duration kMaxFrameInterval = 1s;
 // Each timeout doubles the next session's timeouts, up to this factor, until a session has kSteadyFrameCount frames.
 constexpr int kMaxTimeoutFactor = 4;
@@ -43,6 +45,7 @@ class RtspSource final : public VideoSource {
   explicit RtspSource(const VideoSourceConfig& config)
       : camera_(make_rtsp_camera(config.location, config.user, config.password, config.certificate_sha256)),
         stall_timeout_(config.stall_timeout),
+        on_readable_(config.on_readable),
         login_gate_(camera_),
         on_warning_(config.on_warning),
         ingest_([this](const std::string& message) { queue_warning(message); }) {}
@@ -71,7 +74,7 @@ class RtspSource final : public VideoSource {
   [[nodiscard]] MonotonicTime get_next_read_time(MonotonicTime now) const override {
     const std::scoped_lock lock(mutex_);
     if (!frames_.empty()) return std::clamp(convert_capture_time(frames_.front()), now, now + kPollInterval);
-    return thread_.joinable() ? now + kPollInterval : now;
+    return thread_.joinable() ? now + (on_readable_ ? kIdlePollInterval : kPollInterval) : now;
   }
 
   [[nodiscard]] GapCause get_pause_cause() const override {
@@ -260,15 +263,19 @@ class RtspSource final : public VideoSource {
                           [&] { return queued_bytes_ < kMaxQueuedBytes && frames_.size() < kMaxQueuedFrameCount; });
     queued_bytes_ += frame.frame.data.size();
     frames_.push_back(std::move(frame));
+    lock.unlock();
+    if (on_readable_) on_readable_();
   }
 
   void queue_warning(const std::string& message) {
     const std::scoped_lock lock(mutex_);
     if (warnings_.size() < kMaxQueuedWarningCount) warnings_.push_back(message);
+    if (on_readable_) on_readable_();
   }
 
   const RtspCamera camera_;
   const Duration stall_timeout_;
+  const std::function<void()> on_readable_;
   LoginGate login_gate_;
   // A camera may refuse a second session as it refuses a login, so asking again could lock the account.
   std::atomic<bool> rejects_second_sessions_ = false;
