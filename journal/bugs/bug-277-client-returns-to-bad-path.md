@@ -10,5 +10,4 @@
 - **What failed.** Avoiding a gateway only while another was responsive: each large message on that one ended the avoidance.
 - **Cost.** A line that is slow as a whole changes gateways needlessly, at most about once in 2 minutes, which restarts an archive page. Each retry of a bad path can freeze
   video for about 2 s. A lossy path that carries only archive pages is left only if it goes silent.
-- **Open in the console.** It keeps a slow path that still delivers media, because of [bug 311](bug-311-avoided-gateway-overloads-other-path.md).
-  `web/tests/unit/failover.test.ts` has the expected failure.
+- **Replaced** by [probes](../path-estimator.md), which also fixed the console: "leaves a path that delivers media, but too slowly" was its expected failure.

@@ -8,7 +8,9 @@ Found by [the first audit of the new wired path](../reviews/review-growth-first-
   viewer's line. A client now gives a late block the cause of the stall in which it was captured, and a gateway translates a peer's cause. Tests:
   `ViewerGateway.ViewerDoesNotBlameItsLineForAFaultOfTheSourcesLink`, and a case in `tests/client/vectors.json`.
 - **383.** For a GOP and 2 s after a gateway's restart, `correct_start_cause` turns a true `congestion` into `waiting_for_keyframe`.
-- **384.** This scenario showed no picture for 7 s on 19a1097. Each of its three faults is needed.
+- **384.** This scenario showed no picture for 7 s on 19a1097. Each of its three faults is needed. It is now 6 s. The viewer gateway's 3 Mbit/s are
+  less than its viewers' 3.6, and each one's minimum window of 128 KiB takes 1.5 s. Dropping every block that would be late behind a slow path's queue made it 6.5 s,
+  and lost video in stalls that the deadline allows. Next: start a connection's window from the link's rate.
 
 ```toml
 seed=910068

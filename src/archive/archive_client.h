@@ -163,7 +163,7 @@ class ArchiveClient : public Node {
 
   // Sends `block` to its camera's archive nodes, and retries until it is saved. Idempotent.
   virtual void store_block(MonotonicTime now, const Block& block) = 0;
-  // Of all blocks that are stored, so that a backlog leaves room for live video. Requires a positive rate.
+  // Of the blocks that no peer passes on, so that a backlog leaves room for live video. Requires a positive rate.
   virtual void set_store_rate_limit(MonotonicTime now, std::optional<DataRate> limit) = 0;
   // Returns false unless `message`, from a peer gateway or an archive node, concerns the forwarding of a block.
   virtual bool handle_forwarding_message(MonotonicTime now, const Message& message) = 0;

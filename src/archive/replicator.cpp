@@ -136,13 +136,13 @@ void Replicator::send_copies(MonotonicTime now, Queue::value_type& item) {
 
   const std::optional<NodeId> carrier = send_block(now, entry, targets);
   if (!carrier) return;
-  if (rate_limit_) {
+  if (rate_limit_ && carrier->role == Role::kArchive) {
     release_time_ = std::max(release_time_, now - 2 * kRetryInterval) +
                     std::chrono::ceil<Duration>(compute_transmission_time(entry.block.media.size(), *rate_limit_));
   }
   resent_count_ += std::exchange(entry.has_been_sent, true) ? 1 : 0;
   entry.has_lost_copy = false;
-  entry.is_at_peer = carrier->role == Role::kGateway;
+  entry.awaits_first_ack = true;
   for (const ArchiveId node : targets) {
     Channel& channel = get_channel(node);
     channel.window.add_request(key, get_queued_size(entry.block));
@@ -269,11 +269,9 @@ void Replicator::handle_reply(MonotonicTime now, ArchiveId node, const StoreRepl
 void Replicator::handle_ack(MonotonicTime now, ArchiveId node, const StoreAck& ack) {
   Channel& channel = get_channel(node);
   channel.window.remove_request(now, ack.key, /*is_acked=*/true);
-  bool is_direct = false;
   if (const auto transfer = channel.transfers.extract(ack.key)) {
     const MonotonicTime send_time = transfer.mapped().send_time;
     const NodeId carrier = transfer.mapped().carrier;
-    is_direct = carrier == to_node_id(node);
     for (Ack* newest : {&channel.newest_ack, &channel.carrier_acks[carrier], &carrier_acks_[carrier]}) {
       if (send_time >= newest->send_time) *newest = {send_time, now};
     }
@@ -283,7 +281,7 @@ void Replicator::handle_ack(MonotonicTime now, ArchiveId node, const StoreAck& a
   if (copy == nullptr || entry->checksum != ack.checksum) return;
   entry->has_ack = true;
   // Once for each time that the block has left.
-  if (is_direct || std::exchange(entry->is_at_peer, false)) acked_bytes_ += entry->block.media.size();
+  if (std::exchange(entry->awaits_first_ack, false)) acked_bytes_ += entry->block.media.size();
   if (std::exchange(copy->acked_generation, channel.generation) != channel.generation) entry->last_ack_time = now;
   finish_if_saved(now, ack.key);
 }

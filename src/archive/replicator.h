@@ -59,8 +59,8 @@ class Replicator {
     // A copy was lost on its way, so the others that are not acked may be stuck in the same node.
     bool has_lost_copy = false;
     bool has_ack = false;
-    // Its last carrier is a peer gateway, and no ack has come since.
-    bool is_at_peer = false;
+    // No ack has come since it last left.
+    bool awaits_first_ack = false;
   };
   // In order of arrival.
   using Queue = std::map<std::uint64_t, Entry>;

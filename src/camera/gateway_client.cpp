@@ -85,6 +85,7 @@ std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, G
   contact.unanswered_count = 0;
   if (!is_same_boot || contact.lacks_archive_quorum != feedback->lacks_archive_quorum) contact.quorum_change_time = now;
   contact.lacks_archive_quorum = feedback->lacks_archive_quorum;
+  contact.is_turned_away = feedback->is_turned_away;
   contact.feedback_time = now;
   if (!is_same_boot || (feedback->watcher_count > 0 && !is_watched(now))) contact.status_time = kDistantPast;
   if (feedback->watcher_count > 0) {
@@ -166,7 +167,7 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
         route.distance_m + double{route.uplink_surcharge_m} +
         kMetresPerLogLoad * std::log1p((route.airtime_surcharge_m + route.congestion_surcharge_m) / kSurchargeScaleM) +
         kMetresPerLogLoad * std::log1p(contact.peak_price_s / to_seconds(kPriceScale)) +
-        (is_cut_off_from_archive(contact) ? kArchivePenaltyM : 0) +
+        (is_cut_off_from_archive(contact) || contact.is_turned_away ? kArchivePenaltyM : 0) +
         (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
     if (route.gateway == primary_) primary_cost = cost;
     if (cost < best_cost) {

@@ -49,6 +49,7 @@ class GatewayClient {
     bool has_clock_bound = false;
     int unanswered_count = 0;
     bool lacks_archive_quorum = false;
+    bool is_turned_away = false;
     // The first and the last feedback with that value.
     MonotonicTime quorum_change_time = kDistantPast;
     MonotonicTime feedback_time = kDistantPast;

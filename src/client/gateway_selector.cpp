@@ -1,16 +1,13 @@
 #include "client/gateway_selector.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace ridgeline {
 namespace {
 
 // Three heartbeat intervals.
 constexpr Duration kResponseTimeout = 300ms;
-// Heartbeats this far apart have waited in a queue.
-constexpr Duration kQueuedInputInterval = 180ms;
-// A lost heartbeat looks the same, so a queue excuses a path only while it delivers live video this often.
-constexpr Duration kMaxFreezeDuration = 4s;
 // Whatever is still in transit after this long is too old to show, so redialing loses nothing.
 constexpr Duration kRedialTimeout = 3s;
 // On a slow line, a keyframe can take that long, and a new connection would only start it again.
@@ -23,18 +20,10 @@ constexpr Duration kMaxHeartbeatInterval = 1s;
 // A gateway closes a connection after 10 s without a heartbeat.
 constexpr Duration kLongPauseDuration = 10s - kMaxHeartbeatInterval;
 constexpr Duration kFailbackDelay = 3s;
-// A stall is reported once, possibly before the connection to an alternative has been healthy for kFailbackDelay.
-constexpr Duration kDelayMemory = kFailbackDelay + 1s;
 // An overloaded gateway closes a connection at its first subscription, so each attempt delays the video.
 constexpr Duration kFollowBackoff = 10s;
-// Twice the interval at which the transport reports the progress of a large message. Another gateway can then still
-// deliver the video within kLiveDeadline.
-constexpr Duration kDeadPathTimeout = 1s;
-// A path that goes silent this soon after it has connected loses video packets. After a longer time it was cut.
-constexpr Duration kLossyPathUptime = 3s;
-// For this long after its own fault, a path is no alternative. That ends the attempts on a line that is slow as a
-// whole.
-constexpr Duration kPathFaultMemory = 120s;
+// Of a silence or of a PathReport. Another gateway can then still deliver the video within kLiveDeadline.
+constexpr Duration kMaxPathDelay = 1s;
 // A camera that has left a gateway often returns to it.
 constexpr Duration kUnusedLinkTimeout = 10s;
 // The active gateway and one standby.
@@ -46,6 +35,11 @@ bool GatewaySelector::Link::is_responsive(MonotonicTime now) const {
   return heartbeat && now - last_input_time < kResponseTimeout;
 }
 
+bool GatewaySelector::Link::can_replace(const Link& other) const {
+  return this != &other && heartbeat && !heartbeat->is_isolated &&
+         std::ranges::count(heartbeat->unreachable_gateways, other.id) == 0;
+}
+
 GatewaySelector::GatewaySelector(WiredNetwork& network, MonotonicTime now, const std::vector<GatewayId>& gateways)
     : network_(network), start_time_(now), pauses_(kResponseTimeout, now), last_active_input_time_(now) {
   for (const GatewayId gateway : gateways) links_.push_back({.gateway = {Role::kGateway, gateway}});
@@ -54,30 +48,24 @@ GatewaySelector::GatewaySelector(WiredNetwork& network, MonotonicTime now, const
 void GatewaySelector::handle_connected(MonotonicTime now, NodeId gateway) {
   Link* link = find_link(gateway);
   if (link == nullptr) return;
-  reset_link(*link);
+  reset_link(now, *link);
   link->connection_number = ++connection_count_;
-  link->connect_time = now;
   link->last_input_time = now;
   send_heartbeat(now, *link);
 }
 
-void GatewaySelector::handle_disconnected(NodeId gateway) {
+void GatewaySelector::handle_disconnected(MonotonicTime now, NodeId gateway) {
   Link* link = find_link(gateway);
   if (link == nullptr) return;
   if (link->heartbeat) link->failure_time = link->last_input_time;
-  reset_link(*link);
+  reset_link(now, *link);
 }
 
 void GatewaySelector::count_message(MonotonicTime now, NodeId gateway, const Message& message) {
   Link* link = find_link(gateway);
   if (link == nullptr) return;
   if (message.body.size() >= kLargeBodyBytes && now - link->last_input_time >= kResponseTimeout) record_slow_line(now);
-  // This shows a slow path even if its subscriptions have left it. A single report also follows a cut or a pause.
-  const bool is_progress_report = message.header.empty();
-  if (std::exchange(link->has_progress_report, is_progress_report) && is_progress_report) link->path.fault_time = now;
-  if (message.body.size() < kLargeBodyBytes && now - link->last_input_time >= kDeadPathTimeout)
-    link->cut_end_time = now;
-  if (message.body.empty() && now - link->last_input_time >= kQueuedInputInterval) link->queue_time = now;
+  if (!message.header.empty()) link->message_time = now;
   link->last_input_time = now;
   link->ack_sender.count_message(message);
   if (link == active_) last_active_input_time_ = now;
@@ -96,12 +84,22 @@ void GatewaySelector::handle_identity(NodeId gateway, GatewayId id) {
   if (Link* link = find_link(gateway)) link->id = id;
 }
 
-void GatewaySelector::record_delay(const Connection& connection) {
-  if (is_open(connection)) find_link(connection.gateway)->has_new_delay = true;
+void GatewaySelector::count_video(NodeId gateway, std::size_t size_bytes) {
+  if (Link* link = find_link(gateway)) link->path.count_video(size_bytes);
 }
 
-void GatewaySelector::record_live_media(MonotonicTime now, NodeId gateway) {
-  if (Link* link = find_link(gateway)) link->live_time = now;
+void GatewaySelector::handle_report(MonotonicTime now, NodeId gateway, const PathReport& report) {
+  const Duration delay = now - report.send_time;
+  const bool is_late = delay >= kMaxPathDelay;
+  const bool is_slow = report.is_slow || is_late;
+  const double max_rate = is_late ? report.unacked_bytes / to_seconds(delay) : HUGE_VAL;
+  const DataRate rate{std::llround(8 * std::min<double>(report.bytes_per_second, max_rate))};
+  if (Link* link = find_link(gateway)) link->path.record_state(now, is_slow ? std::optional(rate) : std::nullopt);
+}
+
+void GatewaySelector::handle_probe_reply(MonotonicTime now, NodeId gateway, const RateProbeReply& reply) {
+  if (Link* link = find_link(gateway))
+    send_probe(*link, link->path.handle_reply(now, reply.padding.size(), reply.round_trip));
 }
 
 bool GatewaySelector::poll(MonotonicTime now) {
@@ -112,7 +110,7 @@ bool GatewaySelector::poll(MonotonicTime now) {
   // Closing the old connection ends its subscriptions and discards its backlog.
   if (active_ != nullptr) {
     Link& previous = *active_;
-    close(previous);
+    close(now, previous);
     dial(now, previous);
   }
   active_ = replacement;
@@ -129,7 +127,7 @@ std::optional<GatewaySelector::Connection> GatewaySelector::choose_connection(Mo
   if (nearest != nullptr &&
       (nearest->healthy_since != kNever ||
        ((accepts_isolated || is_active_isolated()) && nearest->is_responsive(now))) &&
-      (nearest == active_ || (now - nearest->failure_time >= kFollowBackoff && !is_avoided(now, *nearest))) &&
+      (nearest == active_ || (now - nearest->failure_time >= kFollowBackoff && !is_avoided(*nearest))) &&
       is_usable(nearest->get_connection(), accepts_isolated))
     return nearest->get_connection();
   if (current && is_usable(*current, accepts_isolated)) {
@@ -145,15 +143,6 @@ GapCause GatewaySelector::get_failure_cause(MonotonicTime now) const {
   return now - slow_failure_time_ < kRedialTimeout ? GapCause::kSlowConnection : GapCause::kGatewayFailover;
 }
 
-bool GatewaySelector::is_failure_presumed(MonotonicTime now) const {
-  return now - presumed_failure_time_ < kResponseTimeout;
-}
-
-bool GatewaySelector::is_delayed(MonotonicTime now, const Connection& connection) const {
-  const Link* link = find_link(connection);
-  return link != nullptr && (is_line_slow(now) || !link->is_responsive(now));
-}
-
 bool GatewaySelector::is_usable(const Connection& connection, bool accepts_isolated) const {
   const Link* link = find_link(connection);
   return link != nullptr && link->heartbeat &&
@@ -163,14 +152,10 @@ bool GatewaySelector::is_usable(const Connection& connection, bool accepts_isola
 // An even split of the wired network isolates every gateway, and leaves cameras at each.
 bool GatewaySelector::is_active_isolated() const { return active_ != nullptr && active_->heartbeat->is_isolated; }
 
-bool GatewaySelector::is_retry(MonotonicTime now, const Connection& connection) const {
-  const Link* link = find_link(connection);
-  return link != nullptr && link->path.avoidance.is_remembered(now);
-}
-
 bool GatewaySelector::is_reported_reachable(MonotonicTime now, const Connection& connection) const {
   return std::ranges::any_of(links_, [&](const Link& other) {
-    return other.gateway != connection.gateway && other.is_responsive(now) &&
+    // On a slow line, a probe's reply holds up the heartbeats.
+    return other.gateway != connection.gateway && (other.is_responsive(now) || other.path.is_probing()) &&
            std::ranges::count(other.heartbeat->unreachable_gateways, connection.id) == 0;
   });
 }
@@ -224,7 +209,12 @@ void GatewaySelector::send_heartbeat(MonotonicTime now, Link& link) {
   link.ack_sender.send_heartbeat(now, network_, link.gateway);
 }
 
-void GatewaySelector::reset_link(Link& link) {
+void GatewaySelector::send_probe(const Link& link, std::optional<std::uint32_t> size_bytes) {
+  if (size_bytes) network_.send(link.gateway, encode_viewer_message(RateProbe{*size_bytes}));
+}
+
+void GatewaySelector::reset_link(MonotonicTime now, Link& link) {
+  link.path.reset_connection(now);
   if (&link == active_) active_ = nullptr;
   link = {.gateway = link.gateway,
           .id = link.id,
@@ -236,8 +226,8 @@ void GatewaySelector::reset_link(Link& link) {
   has_changed_ = true;
 }
 
-void GatewaySelector::close(Link& link) {
-  reset_link(link);
+void GatewaySelector::close(MonotonicTime now, Link& link) {
+  reset_link(now, link);
   link.dial_time = kNever;
   network_.disconnect(link.gateway);
 }
@@ -247,7 +237,10 @@ void GatewaySelector::discount_own_pause(MonotonicTime now) {
   const Duration pause = pauses_.poll(now);
   if (pause >= kLongPauseDuration) slow_failure_time_ = now;
   last_active_input_time_ = std::min(now, last_active_input_time_ + pause);
-  for (Link& link : links_) link.last_input_time = std::min(now, link.last_input_time + pause);
+  for (Link& link : links_) {
+    link.last_input_time = std::min(now, link.last_input_time + pause);
+    link.message_time = std::min(now, link.message_time + pause);
+  }
 }
 
 // Dials gateways in order of preference until kTargetLinkCount of them respond, and those that cameras need.
@@ -261,74 +254,51 @@ void GatewaySelector::maintain_connections(MonotonicTime now) {
     const bool is_expired = link.is_connected() && (now - link.last_input_time >= redial_timeout ||
                                                     (&link != active_ && has_failed(now, link)));
     const bool has_bad_path = detect_bad_path(now, link, is_expired);
-    if (link.dial_time != kNever && (!is_needed || is_expired || has_bad_path)) close(link);
+    if (link.dial_time != kNever && (!is_needed || is_expired || has_bad_path)) close(now, link);
     if (link.dial_time == kNever && is_needed) dial(now, link);
     if (link.ack_sender.is_ack_due() || link.last_input_time - link.heartbeat_send_time >= kMaxHeartbeatInterval)
       send_heartbeat(now, link);
 
     const bool is_healthy = link.is_responsive(now) && !link.heartbeat->is_isolated;
     link.healthy_since = is_healthy ? std::min(link.healthy_since, now) : kNever;
-    const bool is_available = is_healthy && !is_avoided(now, link);
-    // A path that was slow is no alternative, so a further gateway is dialed. The limit is for a line that is slow as a
-    // whole.
-    if (is_available && now - link.path.fault_time < kPathFaultMemory && replaced_count < kTargetLinkCount) {
+    if (const std::optional<DataRate> rate = link.path.get_recovery_rate(); rate && is_healthy)
+      send_probe(link, link.path.start_probing(now, *rate));
+    // A further gateway is dialed for a doubtful path. The limit is for a line that is slow as a whole.
+    if (is_healthy && link.path.is_doubtful(now) && replaced_count < kTargetLinkCount) {
       ++replaced_count;
-    } else if (is_available || now - start_time_ < kResponseTimeout) {
+    } else if (is_healthy || now - start_time_ < kResponseTimeout) {
       ++usable_count;
     }
   }
 }
 
-// Returns true if the link is slow or silent while another one could replace it. Unless it was cut, it is then avoided.
+// Probes the alternatives to a link that is slow or silent. Returns true if one replaces it.
 bool GatewaySelector::detect_bad_path(MonotonicTime now, Link& link, bool is_expired) {
-  const bool has_delay = std::exchange(link.has_new_delay, false) && !pauses_.has_paused(now, kRedialTimeout);
-  const bool is_dead = is_expired || (now - link.last_input_time >= kDeadPathTimeout && !is_line_slow(now));
-  // A delay during or just after a cut says nothing about the path's rate.
-  const bool shows_low_rate =
-      has_delay && now - link.last_input_time < kDeadPathTimeout && now - link.cut_end_time >= kRedialTimeout;
-  if (shows_low_rate) link.delay_time = now;
-  const bool is_slow = has_delay || now - link.delay_time < kDelayMemory;
-  if (!link.heartbeat || (!is_slow && !is_dead) || has_failed(now, link)) return false;
-  // The failback for a retry has closed the connection on the good path.
-  const bool is_retried = is_retry(now, link.get_connection());
-  const Duration min_healthy_duration = is_retried ? 0us : kFailbackDelay;
-  const bool has_picture = now - std::max(link.connect_time, link.live_time) < kMaxFreezeDuration;
-  const bool has_alternative = std::ranges::any_of(links_, [&](const Link& other) {
-    // That connection probably shares the bottleneck, and a move would freeze the picture for seconds.
-    if (is_slow && has_picture && !is_retried && now - other.queue_time < kSlowLineMemory) return false;
-    return &other != &link && other.is_responsive(now) && other.healthy_since <= now - min_healthy_duration &&
-           now - other.path.fault_time >= kPathFaultMemory && !is_avoided(now, other);
-  });
-  // A path that was cut answers no redial until it works again, and the alternative may be slow.
-  const bool is_cut = !is_slow && link.last_input_time - link.connect_time >= kLossyPathUptime && !is_retried;
-  if (is_cut) {
-    if (has_alternative) presumed_failure_time_ = now;
-    return has_alternative;
+  const bool is_in_use = (&link == active_ || now - link.use_time < kResponseTimeout) && link.heartbeat;
+  const bool is_bad = link.path.is_slow(now) || now - link.message_time >= kMaxPathDelay;
+  if (!is_in_use || !is_bad || has_failed(now, link)) return false;
+  const DataRate rate = link.path.get_required_rate();
+  for (Link& other : links_) {
+    // After a cut of the whole line, either connection may resume first.
+    const bool is_steady = other.is_responsive(now) && other.healthy_since <= now - kResponseTimeout;
+    if (!other.can_replace(link) || !is_steady || other.path.is_slow(now)) continue;
+    if (!is_expired && !other.path.has_shown_rate(now, rate)) {
+      send_probe(other, other.path.start_probing(now, rate));
+      continue;
+    }
+    for (Link& third : links_) third.path.share_fault(now, rate);
+    if (!is_expired) other.path.clear_fault();
+    if (link.path.is_slow(now) || is_line_slow(now)) slow_failure_time_ = now;
+    link.path.record_fault(now);
+    return true;
   }
-  PathHistory& path = link.path;
-  if (!has_alternative) {
-    if (!shows_low_rate) return false;
-    path.fault_time = now;
-    end_avoidance(now);
-    return false;
-  }
-  path.fault_time = now;
-  path.avoidance.record_failure(now);
-  (is_dead ? presumed_failure_time_ : slow_failure_time_) = now;
-  return true;
-}
-
-// If the last alternative is slow too, the video may need all paths together.
-void GatewaySelector::end_avoidance(MonotonicTime now) {
-  for (Link& link : links_) link.path.avoidance.cancel_delay(now);
+  return false;
 }
 
 // A bad path is better than none, so only while another gateway can forward the video.
-bool GatewaySelector::is_avoided(MonotonicTime now, const Link& link) const {
-  return link.path.avoidance.is_waiting(now) && std::ranges::any_of(links_, [&](const Link& other) {
-           return &other != &link && other.heartbeat && !other.heartbeat->is_isolated &&
-                  std::ranges::count(other.heartbeat->unreachable_gateways, link.id) == 0;
-         });
+bool GatewaySelector::is_avoided(const Link& link) const {
+  return link.path.get_recovery_rate() &&
+         std::ranges::any_of(links_, [&](const Link& other) { return other.can_replace(link); });
 }
 
 // Whether the link has answered and gone silent, and another gateway does not reach its gateway either.
@@ -344,7 +314,10 @@ GatewaySelector::Link* GatewaySelector::choose_replacement(MonotonicTime now) {
     const auto link = std::ranges::find_if(links_, predicate);
     return link == links_.end() ? nullptr : &*link;
   };
-  Link* healthy = find_first([&](const Link& link) { return link.healthy_since != kNever && !is_avoided(now, link); });
+  Link* healthy =
+      find_first([&](const Link& link) { return link.healthy_since != kNever && !link.path.is_doubtful(now); });
+  if (healthy == nullptr)
+    healthy = find_first([&](const Link& link) { return link.healthy_since != kNever && !is_avoided(link); });
   if (healthy == nullptr) healthy = find_first([](const Link& link) { return link.healthy_since != kNever; });
 
   if (active_ == nullptr || has_failed(now, *active_)) {
@@ -355,7 +328,7 @@ GatewaySelector::Link* GatewaySelector::choose_replacement(MonotonicTime now) {
   if (healthy == nullptr) return nullptr;
   // On a slow line, a new connection would start a large message again.
   const bool is_failback_due = healthy < active_ && now - healthy->healthy_since >= kFailbackDelay &&
-                               !is_line_slow(now) && !is_avoided(now, *healthy);
+                               !is_line_slow(now) && !is_avoided(*healthy);
   return active_->heartbeat->is_isolated || is_failback_due ? healthy : nullptr;
 }
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/exponential_backoff.h"
+#include "core/path_monitor.h"
 #include "core/pause_detector.h"
 #include "wire/ack_sender.h"
 
@@ -12,7 +12,8 @@ namespace ridgeline {
 // Keeps a viewer's connections, and chooses the active gateway. On one connection, a hung gateway looks like a slow
 // link. The selector therefore keeps a standby connection, and fails over early only if the standby gateway cannot
 // reach the active one either. Further connections lead to the gateways that decode the viewer's cameras.
-// A slow line also looks like a bad path to one gateway, so the selector tries another gateway, and avoids the first.
+// A slow line also looks like a bad path to one gateway, so the selector leaves a path only once a probe has shown
+// another to be much faster, and returns only after the same proof.
 class GatewaySelector {
  public:
   // One connection to a gateway. The next one to the same gateway has another `number`.
@@ -28,17 +29,16 @@ class GatewaySelector {
   GatewaySelector(WiredNetwork& network, MonotonicTime now, const std::vector<GatewayId>& gateways);
 
   void handle_connected(MonotonicTime now, NodeId gateway);
-  void handle_disconnected(NodeId gateway);
+  void handle_disconnected(MonotonicTime now, NodeId gateway);
   // Call for every message, and handle_heartbeat() as well for a heartbeat.
   void count_message(MonotonicTime now, NodeId gateway, const Message& message);
   void handle_heartbeat(MonotonicTime now, NodeId gateway, GatewayHeartbeat heartbeat);
   void handle_identity(NodeId gateway, GatewayId id);
   // A gateway has skipped blocks because this client read too slowly.
   void record_slow_line(MonotonicTime now) { slow_line_time_ = now; }
-  // Video on `connection` is missing or stalled as GapCause::kSlowConnection.
-  void record_delay(const Connection& connection);
-  // Media from `gateway` has arrived within kLiveDeadline.
-  void record_live_media(MonotonicTime now, NodeId gateway);
+  void count_video(NodeId gateway, std::size_t size_bytes);
+  void handle_report(MonotonicTime now, NodeId gateway, const PathReport& report);
+  void handle_probe_reply(MonotonicTime now, NodeId gateway, const RateProbeReply& reply);
 
   // Call at least every 100 ms. Returns true if a new connection became active, so that all requests must be
   // sent again.
@@ -59,14 +59,8 @@ class GatewaySelector {
   [[nodiscard]] bool is_line_slow(MonotonicTime now) const;
   // To what a connection that fails now is attributed. Gateways close those of a client that has paused for long.
   [[nodiscard]] GapCause get_failure_cause(MonotonicTime now) const;
-  // Whether a connection that fails now may only have been carrying a large message.
-  [[nodiscard]] bool is_failure_presumed(MonotonicTime now) const;
-  // Whether `connection` is open, and its messages wait behind large ones.
-  [[nodiscard]] bool is_delayed(MonotonicTime now, const Connection& connection) const;
   // Open, and its gateway is not isolated, unless the active one is or `accepts_isolated` is set.
   [[nodiscard]] bool is_usable(const Connection& connection, bool accepts_isolated = false) const;
-  // Whether its gateway was avoided until lately.
-  [[nodiscard]] bool is_retry(MonotonicTime now, const Connection& connection) const;
   // Whether another gateway answers, and reaches that of `connection`.
   [[nodiscard]] bool is_reported_reachable(MonotonicTime now, const Connection& connection) const;
   // The time since the last message on `connection` or, unless that is open, from an active gateway.
@@ -77,13 +71,6 @@ class GatewaySelector {
   void send(const std::optional<Connection>& connection, const ViewerMessage& message);
 
  private:
-  // What the earlier connections to a gateway have shown about the path to it.
-  struct PathHistory {
-    // When a connection last was slow, or was closed for its path.
-    MonotonicTime fault_time = kDistantPast;
-    // Only video shows whether a path has recovered, and each attempt can freeze it for kLiveDeadline.
-    ExponentialBackoff avoidance{30s, 8min, 30s};
-  };
   struct Link {
     NodeId gateway;
     // From GatewayIdentity, or else assumed to be the address's index.
@@ -96,21 +83,12 @@ class GatewaySelector {
     MonotonicTime use_time = kDistantPast;
     // When the gateway last closed a connection on which it had answered.
     MonotonicTime failure_time = kDistantPast;
-    PathHistory path;
-    // record_delay() has been called since the last poll.
-    bool has_new_delay = false;
-    MonotonicTime delay_time = kDistantPast;
-    // The last input said that a large message is still arriving.
-    bool has_progress_report = false;
+    PathMonitor path;
     // 0 while it is not connected.
     std::uint64_t connection_number = 0;
-    MonotonicTime connect_time = kDistantPast;
-    // When input last resumed after a silence that no large message explains.
-    MonotonicTime cut_end_time = kDistantPast;
-    // When a message without a body last arrived late.
-    MonotonicTime queue_time = kDistantPast;
-    MonotonicTime live_time = kDistantPast;
     MonotonicTime last_input_time = kDistantPast;
+    // Of the last complete message. A browser sees no other input.
+    MonotonicTime message_time = kDistantPast;
     MonotonicTime heartbeat_send_time = kDistantPast;
     // Since when the link has been responsive and its gateway not isolated; kNever if it is not.
     MonotonicTime healthy_since = kNever;
@@ -120,21 +98,23 @@ class GatewaySelector {
     [[nodiscard]] bool is_connected() const { return connection_number != 0; }
     [[nodiscard]] bool is_responsive(MonotonicTime now) const;
     [[nodiscard]] Connection get_connection() const { return {gateway, connection_number, id}; }
+    // Whether its gateway can forward the video of `other`'s.
+    [[nodiscard]] bool can_replace(const Link& other) const;
   };
 
   Link* find_link(NodeId gateway);
   [[nodiscard]] const Link* find_link(const Connection& connection) const;
   const Link* use_location(MonotonicTime now, GatewayId location);
   void send_heartbeat(MonotonicTime now, Link& link);
-  void reset_link(Link& link);
+  void reset_link(MonotonicTime now, Link& link);
   void dial(MonotonicTime now, Link& link);
-  void close(Link& link);
+  void close(MonotonicTime now, Link& link);
   void discount_own_pause(MonotonicTime now);
   void maintain_connections(MonotonicTime now);
+  void send_probe(const Link& link, std::optional<std::uint32_t> size_bytes);
   [[nodiscard]] bool detect_bad_path(MonotonicTime now, Link& link, bool is_expired);
   [[nodiscard]] bool is_active_isolated() const;
-  void end_avoidance(MonotonicTime now);
-  [[nodiscard]] bool is_avoided(MonotonicTime now, const Link& link) const;
+  [[nodiscard]] bool is_avoided(const Link& link) const;
   [[nodiscard]] bool has_failed(MonotonicTime now, const Link& link) const;
   Link* choose_replacement(MonotonicTime now);
 
@@ -147,7 +127,6 @@ class GatewaySelector {
   MonotonicTime slow_line_time_ = kDistantPast;
   // When this client's long pause or a slow connection last ended a connection.
   MonotonicTime slow_failure_time_ = kDistantPast;
-  MonotonicTime presumed_failure_time_ = kDistantPast;
   std::uint64_t connection_count_ = 0;
   bool has_changed_ = false;
 };

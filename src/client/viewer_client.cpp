@@ -106,15 +106,6 @@ class ViewerClient::Implementation {
     std::optional<GatewaySelector::Connection> connection;
     // The gateway that decodes the camera.
     std::optional<GatewayId> location;
-    // A failover hides the cause of a stall, so a path that may be bad must deliver live media or a notice by this
-    // time.
-    MonotonicTime resume_deadline = kNever;
-    // The last move left a silent connection, or returned to its gateway.
-    bool is_failure_presumed = false;
-    // The last move left a silent connection.
-    bool may_return = false;
-    // The latest media arrived during a failover, so the blocks missing before it are the previous connection's.
-    bool is_resuming = false;
     // Of the first StallNotice since the latest media.
     MonotonicTime stall_time = kNever;
     // `location` was named during a long stall, so it may be the camera's only route even if it is isolated.
@@ -135,21 +126,15 @@ class ViewerClient::Implementation {
   }
 
   void handle_content(MonotonicTime now, NodeId sender, const StreamMedia& message) {
+    selector.count_video(sender, message.block.media.size());
     const CameraId camera = message.block.header.camera;
     Subscription* subscription = find_subscription(sender, camera, message.subscription);
     if (subscription == nullptr || !subscription->options.has_stream(message.stream)) return;
     subscription->stall_time = kNever;
-    if (now - message.earliest_capture_time < kLiveDeadline) selector.record_live_media(now, sender);
-    if (message.gap_cause == GapCause::kSlowConnection) {
-      selector.record_slow_line(now);
-      selector.record_delay(*subscription->connection);
-    }
+    if (message.gap_cause == GapCause::kSlowConnection) selector.record_slow_line(now);
     StreamCursor::Events events;
-    revise_failover_cause(now, *subscription);
     StreamCursor& cursor = subscription->cursors[message.stream];
-    subscription->is_resuming = cursor.get_failover_cause().has_value();
     cursor.accept_media(now, message, events);
-    if (!cursor.get_failover_cause()) subscription->resume_deadline = kNever;
     // Later blocks are late because of this connection.
     if (message.gap_cause == GapCause::kSlowConnection && cursor.get_failover_cause())
       cursor.mark_failover(GapCause::kSlowConnection);
@@ -164,7 +149,6 @@ class ViewerClient::Implementation {
   void handle_content(MonotonicTime now, NodeId sender, const StallNotice& notice) {
     Subscription* subscription = find_subscription(sender, notice.camera, notice.subscription);
     if (subscription == nullptr) return;
-    subscription->resume_deadline = kNever;
     subscription->stall_time = std::min(subscription->stall_time, now);
     StreamCursor::Events events;
     const StreamKind stream = get_primary_stream(subscription->options);
@@ -183,6 +167,14 @@ class ViewerClient::Implementation {
 
   void handle_content(MonotonicTime /*now*/, NodeId sender, const GatewayIdentity& identity) {
     selector.handle_identity(sender, identity.gateway);
+  }
+
+  void handle_content(MonotonicTime now, NodeId sender, const PathReport& report) {
+    selector.handle_report(now, sender, report);
+  }
+
+  void handle_content(MonotonicTime now, NodeId sender, const RateProbeReply& reply) {
+    selector.handle_probe_reply(now, sender, reply);
   }
 
   template <typename Content>
@@ -224,7 +216,6 @@ class ViewerClient::Implementation {
   }
 
   void report_event(MonotonicTime now, const StreamKey& key, const StreamCursor::MissingRange& range) {
-    if (!subscriptions_.at(key.camera).is_resuming) record_gap_cause(key, range.cause);
     const auto handle =
         key.stream == StreamKind::kMain ? &Listener::handle_missing : &Listener::handle_missing_substream;
     (listener_.*handle)(now, key.camera, range.first, range.last, range.cause);
@@ -233,47 +224,23 @@ class ViewerClient::Implementation {
   void report_event(MonotonicTime now, const StreamKey& key, const StreamCursor::Stall& stall) {
     if (key.stream != get_primary_stream(subscriptions_.at(key.camera).options))
       return listener_.handle_idle_substream(now, key.camera, stall.first);
-    record_gap_cause(key, stall.cause);
     listener_.handle_stall(now, key.camera, stall.first, stall.cause);
-  }
-
-  void record_gap_cause(const StreamKey& key, GapCause cause) {
-    const Subscription& subscription = subscriptions_.at(key.camera);
-    // Until video resumes after a failover, gaps are those of the previous connection.
-    if (cause == GapCause::kSlowConnection && subscription.connection &&
-        !subscription.cursors[key.stream].get_failover_cause())
-      selector.record_delay(*subscription.connection);
   }
 
   // Moves the subscription to the best connection, from where its cursors stand.
   void route_subscription(MonotonicTime now, CameraId camera, Subscription& subscription) {
     const bool has_failed =
         subscription.connection && !selector.is_usable(*subscription.connection, subscription.accepts_isolated);
-    const bool is_failure_presumed = has_failed && selector.is_failure_presumed(now);
-    // On a slow path, the next CameraLocation would wait behind seconds of video.
-    if (has_failed && !is_failure_presumed && subscription.location == subscription.connection->id)
-      subscription.location.reset();
+    if (has_failed && subscription.location == subscription.connection->id) subscription.location.reset();
     const auto connection =
         selector.choose_connection(now, subscription.location, subscription.connection, subscription.accepts_isolated);
     if (connection && subscription.location == connection->id && selector.is_usable(*connection))
       subscription.accepts_isolated = false;
     if (!connection || connection == subscription.connection) return;
     selector.send(subscription.connection, Unsubscribe{camera});
-    // What is late after a cut is not the fault of the path that has returned.
-    const bool is_return = std::exchange(subscription.may_return, is_failure_presumed) && !has_failed;
-    subscription.is_failure_presumed = is_failure_presumed || is_return;
-    if (is_return && selector.is_delayed(now, *subscription.connection))
-      selector.record_delay(*subscription.connection);
     subscription.connection = connection;
-    const bool expects_media = subscription.options.has_main_stream && !subscription.options.is_keyframes_only;
-    const bool may_be_bad_path = subscription.is_failure_presumed ||
-                                 (has_failed && (selector.is_retry(now, *connection) ||
-                                                 selector.get_failure_cause(now) == GapCause::kSlowConnection));
-    subscription.resume_deadline = may_be_bad_path && expects_media ? now + kLiveDeadline : kNever;
     for (const StreamKind stream : kStreamKinds) {
-      StreamCursor& cursor = subscription.cursors[stream];
-      if (has_failed || (is_return && !cursor.get_failover_cause()))
-        cursor.mark_failover(selector.get_failure_cause(now));
+      if (has_failed) subscription.cursors[stream].mark_failover(selector.get_failure_cause(now));
     }
     send_subscription(now, camera, subscription);
   }
@@ -290,24 +257,10 @@ class ViewerClient::Implementation {
     selector.send(subscription.connection, request);
   }
 
-  // If the next connection is delayed too, the previous one was slow, and not dead.
-  void revise_failover_cause(MonotonicTime now, Subscription& subscription) const {
-    if (!subscription.is_failure_presumed || !subscription.connection ||
-        !selector.is_delayed(now, *subscription.connection))
-      return;
-    for (const StreamKind stream : kStreamKinds) {
-      StreamCursor& cursor = subscription.cursors[stream];
-      if (cursor.get_failover_cause()) cursor.mark_failover(GapCause::kSlowConnection);
-    }
-  }
-
   // Covers the stalls that no gateway reports.
   void report_stalls(MonotonicTime now) {
     std::vector<std::pair<StreamKey, StreamCursor::Events>> reports;
     for (auto& [camera, subscription] : subscriptions_) {
-      revise_failover_cause(now, subscription);
-      if (subscription.connection && now >= subscription.resume_deadline)
-        selector.record_delay(*subscription.connection);
       for (const StreamKind stream : kStreamKinds) {
         if (!subscription.options.has_stream(stream)) continue;
         StreamCursor::Events events = poll_cursor(now, subscription, stream);
@@ -382,8 +335,8 @@ void ViewerClient::handle_connected(MonotonicTime now, NodeId peer) {
   implementation_->selector.handle_connected(now, peer);
 }
 
-void ViewerClient::handle_disconnected(MonotonicTime /*now*/, NodeId peer) {
-  implementation_->selector.handle_disconnected(peer);
+void ViewerClient::handle_disconnected(MonotonicTime now, NodeId peer) {
+  implementation_->selector.handle_disconnected(now, peer);
 }
 
 void ViewerClient::handle_message(MonotonicTime now, NodeId peer, const Message& message) {

@@ -157,6 +157,13 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   return true;
 }
 
+bool ConnectionTable::handle_content(MonotonicTime /*now*/, Connection& connection, const RateProbe& probe) {
+  if (!connection.subscriber.has_clock()) return false;
+  connection.subscriber.answer_probe(
+      probe, services_.hub.get_offload().count_cameras() == 0 && !services_.budget.is_limiting());
+  return true;
+}
+
 void ConnectionTable::update_reply_budget(MonotonicTime now, Connection& connection) {
   const Subscriber& viewer = connection.subscriber;
   reply_budget_.update_viewer(now, viewer, services_.network.get_backlog_bytes(viewer.get_node()),
@@ -188,7 +195,6 @@ bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, 
   // The peer's bound of this gateway's clock lags by the delay toward it.
   connection.subscriber.record_round_trip(std::max(0us, now - heartbeat.receiver_time));
   services_.uplink.record_peer_heartbeat(peer, heartbeat.receiver_time);
-  services_.network.record_heartbeat(now, peer, now - heartbeat.receiver_time);
   services_.monitor.record_info(peer, heartbeat.info);
   services_.clock.add_vote({Role::kGateway, peer}, now, heartbeat.sender_utc,
                            std::max(0us, now - heartbeat.receiver_time));
@@ -208,7 +214,12 @@ void ConnectionTable::send_peer_heartbeats(MonotonicTime now, bool is_urgent) {
   for (auto& [node, connection] : get_connections(Role::kGateway)) {
     if (!connection.subscriber.get_subscriptions().empty()) services_.monitor.monitor_peer(now, node.index);
     const bool has_clock = connection.subscriber.has_clock();
-    if (has_clock) queue_updates(now, connection, updates);
+    if (has_clock) {
+      queue_updates(now, connection, updates);
+      const PathReport report = connection.subscriber.make_path_report(now);
+      const DataRate rate{8 * std::int64_t{report.bytes_per_second}};
+      services_.network.record_path_state(now, node.index, report.is_slow ? std::optional(rate) : std::nullopt);
+    }
     if (!is_urgent && now < connection.heartbeat_time && !services_.monitor.needs_frequent_heartbeats(node.index))
       continue;
     connection.ack_sender.send_heartbeat(now, services_.network, node);
@@ -230,15 +241,16 @@ void ConnectionTable::send_peer_heartbeat(MonotonicTime now, Connection& connect
   connection.heartbeat_time = now + PeerMonitor::kIdleInterval;
   GatewayHealth health = services_.monitor.make_health(now, peer.get_node().index);
   health.save_state = services_.uplink.get_save_state(now);
-  health.is_link_short = services_.hub.is_link_short() || health.save_state != SaveState::kNormal;
+  health.is_link_short = services_.hub.get_offload().is_link_short() || health.save_state != SaveState::kNormal;
   services_.network.send(
       peer.get_node(), encode_peer_message(PeerHeartbeat{
                            now, peer.convert_time(now), std::move(health), std::exchange(connection.unsent_update, {}),
                            services_.clock.get_own_clock().get_utc(now), services_.monitor.get_self().info}));
 }
 
-void ConnectionTable::send_viewer_heartbeats() {
+void ConnectionTable::send_viewer_heartbeats(MonotonicTime now) {
   for (auto& [node, connection] : get_connections(Role::kViewer)) {
+    connection.subscriber.send_path_report(now);
     connection.subscriber.send(services_.monitor.get_viewer_heartbeat());
   }
 }

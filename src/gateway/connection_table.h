@@ -40,7 +40,7 @@ class ConnectionTable {
 
   // Unless `is_urgent`, a peer that needs no frequent heartbeats gets one only when that is due.
   void send_peer_heartbeats(MonotonicTime now, bool is_urgent);
-  void send_viewer_heartbeats();
+  void send_viewer_heartbeats(MonotonicTime now);
   // Sends the acks that are due to peers.
   void send_acks(MonotonicTime now);
   // Expires queued blocks, and closes the connections that have stopped answering or reading.
@@ -85,6 +85,7 @@ class ConnectionTable {
                       Subscriber::Kind kind = Subscriber::Kind::kStreams);
   bool handle_content(MonotonicTime now, Connection& connection, const Unsubscribe& request);
   bool handle_content(MonotonicTime now, Connection& connection, const ArchiveRequest& request);
+  bool handle_content(MonotonicTime now, Connection& connection, const RateProbe& probe);
   bool handle_content(MonotonicTime now, Connection& connection, const StreamMedia& message);
   bool handle_content(MonotonicTime now, Connection& connection, const SubscribeRelayed& message);
   bool handle_content(MonotonicTime now, Connection& connection, const WatcherCount& message);

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kViewerTickInterval = 100ms;
 constexpr Duration kBusyLinkDelay = 100ms;
+constexpr Duration kStarvedSubscriberDelay = 1s;
 constexpr Duration kBudgetFlushInterval = 5ms;
 // Live video starts after this long even if a peer or an archive node has not reported its epochs.
 constexpr Duration kEpochTimeout = 1s;
@@ -80,10 +81,10 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   MonotonicTime poll(MonotonicTime now) {
     if (!std::exchange(has_dialed_, true)) dial_peers();
     if (!is_ready) enable_epoch_grants_if_due(now);
-    if (monitor.poll(now)) connections.send_viewer_heartbeats();
+    if (monitor.poll(now)) connections.send_viewer_heartbeats(now);
     if (now >= next_viewer_tick_time_) {
       next_viewer_tick_time_ = now + kViewerTickInterval;
-      connections.send_viewer_heartbeats();
+      connections.send_viewer_heartbeats(now);
       connections.expire_connections(now);
     }
     if (now >= next_peer_tick_time_) {
@@ -116,7 +117,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     visitor("peer_tunnels", router.count_tunnels());
     visitor("peers_monitored", monitor.count_monitored_peers());
     visitor("uplink_viewers_limited", budget.is_limiting() ? 1 : 0);
-    visitor("uplink_surcharge_meters", uplink.get_pricer().get_surcharge_m());
+    visitor("uplink_turned_away_cameras", static_cast<double>(turned_away_cameras_.size()));
     hub.visit_metrics(visitor);
     clock.visit_metrics(visitor);
   }
@@ -189,7 +190,9 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     if (capture_time) release_block(now, block, *capture_time);
     if (block.header.stream != StreamKind::kMain) return;
     live_bytes_ += capture_time ? block.media.size() : 0;
-    uplink.record_store(now, block, /*is_live=*/capture_time.has_value());
+    carriable_bytes_ += capture_time && hub.has_carrier(block.header.camera) ? block.media.size() : 0;
+    const std::optional<StatusReport>& report = directory.get_record(block.header.camera).status;
+    uplink.record_store(now, block, /*is_live=*/capture_time.has_value(), report ? report->status.route.size() : 0);
     archive->store_block(now, block);
   }
 
@@ -277,18 +280,31 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     if (now >= next_offload_time_) {
       next_offload_time_ = now + ViewerOffload::kInterval;
       hub.update_offload(
-          now, monitor.is_interrupted(now) ? 0us : connections.compute_queue_delay(now, /*includes_peers=*/false));
+          now, monitor.is_interrupted(now) ? 0us : connections.compute_queue_delay(now, /*includes_peers=*/false),
+          budget.get_link_rate());
+      budget.set_relief_end_time(
+          std::max(hub.get_offload().get_relief_end_time(), uplink.get_camera_offload().get_relief_end_time()));
     }
     const StoreTraffic traffic = archive->get_store_traffic(now);
     const Duration subscriber_delay = connections.compute_queue_delay(now, /*includes_peers=*/true);
     budget.poll(now, {monitor.is_interrupted(now) ? 0us : traffic.queue_delay, subscriber_delay,
-                      live_bytes_ + traffic.carried_bytes, traffic.delivered_bytes, connections.get_acked_bytes()});
+                      live_bytes_ + traffic.carried_bytes, traffic.delivered_bytes, connections.get_acked_bytes(),
+                      carriable_bytes_});
     archive->set_store_rate_limit(now, budget.get_archive_limit(now));
     uplink.set_link_busy(std::max(traffic.queue_delay, subscriber_delay) >= kBusyLinkDelay &&
-                         !budget.is_making_room() && !budget.get_archive_limit(now));
+                         !budget.is_making_room() && !budget.is_draining_backlog(now));
+    // Without viewer gateways, a watched camera crosses the link at least twice, and saving alone may keep up.
+    const std::optional<double> copy_count = hub.get_offload().get_min_copy_count();
+    const bool is_shared = traffic.queue_delay >= kBusyLinkDelay && subscriber_delay >= kStarvedSubscriberDelay;
+    uplink.set_watchable_rate(copy_count && is_shared ? std::optional(budget.get_mean_link_rate() / *copy_count)
+                                                      : std::nullopt);
     uplink.poll(now, traffic.delivered_bytes, monitor.list_working_peers(now), monitor.is_interrupted(now));
-    receiver->set_uplink_capacity(now, uplink.get_pricer().get_capacity());
-    receiver->set_uplink_surcharge_m(now, uplink.get_pricer().get_surcharge_m());
+    receiver->set_uplink_capacity(now, uplink.get_camera_offload().get_capacity());
+    if (const std::set<CameraId>& turned_away = uplink.get_camera_offload().get_turned_away_cameras();
+        turned_away != turned_away_cameras_) {
+      turned_away_cameras_ = turned_away;
+      receiver->set_turned_away_cameras(turned_away);
+    }
     monitor.set_uplink_too_slow(uplink.is_too_slow());
     monitor.set_peer_count_without_quorum(uplink.count_peers_without_quorum(now));
   }
@@ -341,6 +357,9 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   std::set<CameraId> querying_cameras_;
   // Of the live blocks that were stored.
   std::uint64_t live_bytes_ = 0;
+  std::uint64_t carriable_bytes_ = 0;
+  // As the receiver was last told.
+  std::set<CameraId> turned_away_cameras_;
   bool has_dialed_ = false;
   MonotonicTime next_peer_tick_time_ = kDistantPast;
   MonotonicTime next_viewer_tick_time_ = kDistantPast;

@@ -5,7 +5,7 @@
 
 #include "core/exponential_backoff.h"
 #include "core/node.h"
-#include "core/path_estimator.h"
+#include "core/path_monitor.h"
 #include "core/pause_detector.h"
 #include "wire/peer_tunnel.h"
 
@@ -44,10 +44,8 @@ class PeerRouter final : public WiredNetwork {
   void handle_disconnected(MonotonicTime now, NodeId node);
   void handle_message(MonotonicTime now, NodeId node, const Message& message);
 
-  // `age` is an upper bound on the time that the peer's heartbeat took.
-  void record_heartbeat(MonotonicTime now, GatewayId gateway, Duration age) {
-    peers_[gateway].path.add_sample(now, age);
-  }
+  // As in PathMonitor, for the direction toward `gateway`.
+  void record_path_state(MonotonicTime now, GatewayId gateway, std::optional<DataRate> slow_rate);
   // Looks for a tunnel to each silent or lagging peer, and redials when that is due. Call it at the interval of peer
   // heartbeats.
   void send_probes(MonotonicTime now);
@@ -55,21 +53,13 @@ class PeerRouter final : public WiredNetwork {
 
  private:
   static constexpr Duration kMinRedialDelay = 10s;
-  static constexpr Duration kMaxRedialDelay = 160s;
+  static constexpr Duration kMaxRedialDelay = 90s;
 
   struct Tunnel {
     NodeId archive;
     std::uint64_t id = 0;
     std::uint64_t sent_count = 0;
     std::uint64_t received_count = 0;
-  };
-  // Consecutive events, without a long interval between them.
-  struct EventRun {
-    MonotonicTime first_time = kDistantPast;
-    MonotonicTime last_time = kDistantPast;
-
-    // Returns how long the run has lasted.
-    Duration record_event(MonotonicTime now);
   };
   struct Peer {
     MonotonicTime last_input_time;
@@ -80,50 +70,42 @@ class PeerRouter final : public WiredNetwork {
     // Of the first of its consecutive probes.
     MonotonicTime first_probe_time = kNever;
     MonotonicTime open_time = last_input_time;
-    // Of its heartbeats.
-    PathEstimator path;
-    // Signs that the connection lags in either direction, and probe replies that were faster than it.
-    EventRun lag;
-    EventRun faster_replies;
     // The tunnel works, and the direct link has not been dialed since.
     bool needs_redial = false;
   };
-  // A slow or lossy link accepts a redial at once, and fails only under load.
-  struct RedialBackoff {
-    // is_repeated_failure() decides when it starts anew.
-    ExponentialBackoff delay{kMinRedialDelay, kMaxRedialDelay, 24h};
+  // What outlasts a connection.
+  struct History {
+    // Whether the connection is slow, and the probes of a tunnel.
+    PathMonitor path;
+    // The archive node that is probed, when the probing began, and the round trip without padding.
+    NodeId probed_archive;
+    MonotonicTime probing_start_time = kDistantPast;
+    Duration round_trip{};
+    // A slow or lossy link accepts a redial at once, and fails only under load.
+    ExponentialBackoff redial_delay{kMinRedialDelay, kMaxRedialDelay, 24h};
     bool has_failed = false;
-    // When a tunnel last lagged. For a while after it, only a silent link gets a tunnel, and is redialed at once.
+    // When a tunnel last was slow. For a while after it, only a silent link gets a tunnel, and is redialed at once.
     MonotonicTime tunnel_failure_time = kDistantPast;
-  };
-  // Whether a tunnel would carry more than the link. A small probe is fast even through the link's own bottleneck.
-  struct CapacityTest {
-    // To the peer, in the current and in the previous interval.
-    std::size_t sent_bytes = 0;
-    std::size_t previous_sent_bytes = 0;
-    MonotonicTime start_time = kDistantPast;
-    MonotonicTime reply_deadline = kDistantPast;
-    MonotonicTime failure_time = kDistantPast;
-    Duration retry_delay{};
-    // Empty until the padded reply has arrived.
-    std::optional<bool> has_passed;
+    // When a tunnel was last found to be no faster than the link.
+    MonotonicTime slow_line_time = kDistantPast;
   };
 
   [[nodiscard]] bool is_peer(NodeId node) const;
   [[nodiscard]] bool is_tunneled(NodeId node) const { return is_peer(node) && peers_[node.index].tunnel; }
   [[nodiscard]] bool needs_tunnel(MonotonicTime now, GatewayId gateway) const;
   [[nodiscard]] bool has_paused(MonotonicTime now) const;
-  [[nodiscard]] Duration get_lag(MonotonicTime now, GatewayId gateway) const;
   [[nodiscard]] NodeId get_archive(std::size_t index) const;
   void poll_peer(MonotonicTime now, GatewayId gateway);
-  void record_lag(MonotonicTime now, GatewayId gateway);
   void redial_peer(GatewayId gateway);
   void handle_probe(MonotonicTime now, NodeId archive, const TunnelMessage& probe);
   void handle_probe_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply);
-  [[nodiscard]] Message make_padding(GatewayId gateway) const;
-  [[nodiscard]] bool check_capacity(MonotonicTime now, NodeId archive, GatewayId gateway, Duration round_trip);
-  [[nodiscard]] bool is_repeated_failure(MonotonicTime now, GatewayId gateway, bool is_silent) const;
-  void start_backoff(MonotonicTime now, GatewayId gateway, bool is_silent);
+  void start_probing(MonotonicTime now, NodeId archive, GatewayId gateway);
+  void send_rate_probe(MonotonicTime now, GatewayId gateway, std::uint32_t size_bytes);
+  void handle_rate_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply);
+  // Acts at the dialer, and is sent there by the other gateway.
+  void handle_verdict(MonotonicTime now, NodeId archive, GatewayId gateway, bool is_tunnel_faster);
+  // Returns whether the link has failed again soon after its redial.
+  bool start_backoff(MonotonicTime now, GatewayId gateway, bool is_silent);
   void open_tunnel(MonotonicTime now, NodeId node, const Tunnel& tunnel);
   void handle_tunnel_message(MonotonicTime now, NodeId archive, const TunnelMessage& message);
   void handle_tunnel_data(MonotonicTime now, NodeId archive, const TunnelMessage& message);
@@ -133,16 +115,13 @@ class PeerRouter final : public WiredNetwork {
   Listener& listener_;
   // By gateway ID. The entry of this gateway is unused.
   std::vector<Peer> peers_;
-  std::vector<RedialBackoff> backoffs_;
-  std::vector<CapacityTest> capacity_tests_;
+  std::vector<History> histories_;
   std::set<NodeId> connected_archives_;
   std::uint64_t next_tunnel_id_;
   PauseDetector pauses_;
   std::function<void(std::string_view)> log_warning_;
-  MonotonicTime traffic_interval_start_time_ = kDistantPast;
   // For get_archive().
   std::size_t next_probe_index_ = 0;
-  std::size_t lag_probe_index_ = 0;
 };
 
 }  // namespace ridgeline

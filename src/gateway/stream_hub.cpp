@@ -32,8 +32,12 @@ bool is_addressed(const Subscriber& subscriber, Audience audience, const LiveBlo
                                                             : audience == Audience::kAll;
 }
 
+bool is_whole_main_stream(const SubscriptionOptions& options) {
+  return options.has_main_stream && !options.is_keyframes_only;
+}
+
 bool has_whole_main_stream(const std::optional<Upstream>& upstream) {
-  return upstream && upstream->options.has_main_stream && !upstream->options.is_keyframes_only;
+  return upstream && is_whole_main_stream(upstream->options);
 }
 
 struct WatcherCounts {
@@ -96,7 +100,14 @@ void StreamHub::replay_stream(MonotonicTime now, Subscriber& subscriber, const S
     if (id < get_next_block(header) && (block.is_local || !subscriber.is_local_only(header.camera)))
       subscriber.offer_block(now, block);
   }
-  const std::span<const LiveBlock> cached = buffer.get_cache().get_blocks(now, lookback);
+  std::span<const LiveBlock> cached = buffer.get_cache().get_blocks(now, lookback);
+  // A peer that has missed more than the cache holds cannot mend its GOP, and old video would delay the next one.
+  if (subscriber.is_peer() && !cached.empty()) {
+    const BlockId next_block = get_next_block(cached.front().block.header);
+    const bool is_late = now - cached.front().earliest_capture_time > kLiveDeadline;
+    if (is_late && next_block != BlockId{} && next_block < cached.front().block.header.id)
+      cached = buffer.get_cache().get_blocks(now, 0us);
+  }
   for (const LiveBlock& block : cached) {
     const BlockHeader& header = block.block.header;
     if (header.id < get_next_block(header)) continue;
@@ -211,6 +222,7 @@ void StreamHub::add_block(MonotonicTime now, Camera& camera, GatewayId gateway, 
   forward_block(now, camera, block);
   for (const LiveBlock& late : buffer.take_late_blocks(header.id)) recover_block(now, camera, late);
   if (header.stream == StreamKind::kMain) {
+    camera.main_rate.add_block(now, block.block);
     directory_.record_picture(make_picture_report(header, gateway, block.decode_time, block.earliest_capture_time));
   }
 }
@@ -273,6 +285,14 @@ std::optional<GatewayId> StreamHub::prepare_carrier(MonotonicTime now, const Blo
   return std::nullopt;
 }
 
+bool StreamHub::has_carrier(CameraId camera) const {
+  const auto entry = cameras_.find(camera);
+  return entry != cameras_.end() && std::ranges::any_of(entry->second.subscribers, [&](const Subscriber* subscriber) {
+           return subscriber->is_peer() && !monitor_.get_health(subscriber->get_node().index).has_radio &&
+                  is_whole_main_stream(get_options(*subscriber, camera));
+         });
+}
+
 std::optional<SharedBytes> StreamHub::find_live_media(const BlockHeader& header) const {
   const auto entry = cameras_.find(header.camera);
   const LiveBlock* live =
@@ -310,12 +330,18 @@ std::optional<GatewayId> StreamHub::choose_location(MonotonicTime now, CameraId 
   return server ? server : source;
 }
 
-void StreamHub::update_offload(MonotonicTime now, Duration queue_delay) {
-  ViewerOffload::Sample sample{queue_delay};
+void StreamHub::update_offload(MonotonicTime now, Duration queue_delay, double link_rate) {
+  ViewerOffload::Sample sample{queue_delay, link_rate};
   for (const auto& [id, camera] : cameras_) {
-    if (directory_.get_record(id).find_gateway() != self_) continue;
-    int& count = sample.viewer_counts[id];
-    for (const SubscriptionKind& kind : camera.kinds) count += kind.is_peer ? 0 : kind.count;
+    ViewerOffload::CameraLoad load{camera.main_rate.get_rate(now)};
+    for (const SubscriptionKind& kind : camera.kinds) {
+      if (is_whole_main_stream(kind.options)) (kind.is_peer ? load.peer_count : load.viewer_count) += kind.count;
+    }
+    if (directory_.get_record(id).find_gateway() == self_) {
+      sample.cameras[id] = load;
+    } else {
+      sample.relayed_rate += load.rate * load.viewer_count;
+    }
   }
   for (const GatewayId peer : monitor_.list_working_peers(now)) {
     const GatewayHealth& health = monitor_.get_health(peer);

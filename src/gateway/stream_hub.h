@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "gateway/stream_rate.h"
 #include "gateway/upstream.h"
 #include "gateway/viewer_offload.h"
 
@@ -46,10 +47,12 @@ class StreamHub final : public Directory::Listener {
   // Sends stall notices and locations, and discards what is too old to be of use.
   void poll(MonotonicTime now);
 
-  // Call every ViewerOffload::kInterval. `queue_delay` is as in ViewerOffload::Sample.
-  void update_offload(MonotonicTime now, Duration queue_delay);
+  // Call every ViewerOffload::kInterval. The arguments are as in ViewerOffload::Sample.
+  void update_offload(MonotonicTime now, Duration queue_delay, double link_rate);
+  [[nodiscard]] const ViewerOffload& get_offload() const { return offload_; }
+  // Whether a viewer gateway subscribes to the camera's main stream, and so can pass it on to the archive.
+  [[nodiscard]] bool has_carrier(CameraId camera) const;
 
-  [[nodiscard]] bool is_link_short() const { return offload_.is_link_short(); }
   [[nodiscard]] std::optional<GatewayId> find_local_server(CameraId camera) const override {
     return offload_.find_server(camera);
   }
@@ -68,6 +71,7 @@ class StreamHub final : public Directory::Listener {
   };
   struct Camera {
     PerStream<StreamBuffer> buffers;
+    StreamRate main_rate;
     std::vector<Subscriber*> subscribers;
     // Summarizes `subscribers`, so that the cost of a subscription does not grow with their number.
     std::vector<SubscriptionKind> kinds;

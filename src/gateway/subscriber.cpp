@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/rate_prober.h"
+
 namespace ridgeline {
 namespace {
 
@@ -23,6 +25,11 @@ constexpr Duration kSubstreamTimeout = 1s;
 constexpr Duration kExpiryMemory = 3s;
 // Behind a longer queue a viewer gets whole blocks, so that no bytes go to frames of a block that then expires.
 constexpr Duration kMaxFrameQueueDelay = 100ms;
+// Above the time for which a viewer may delay its ack.
+constexpr Duration kMinReportedDelay = 150ms;
+// With the mesh's latency and that of a change of path, later video would miss kLiveDeadline.
+constexpr Duration kSlowPathDelay = 600ms;
+constexpr Duration kDropMemory = 1s;
 // Covers the time for which a peer caches blocks.
 constexpr std::size_t kMaxSentBlockCount = 16;
 
@@ -208,6 +215,27 @@ void Subscriber::flush(MonotonicTime now) {
   backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, now) : kNever;
 }
 
+PathReport Subscriber::make_path_report(MonotonicTime now) const {
+  const bool is_slow = now - drop_time_ < kDropMemory || get_queue_delay(now) >= kSlowPathDelay;
+  const double rate =
+      std::max(window_floor_.get_rate(now), static_cast<double>(get_recent_bytes()) / to_seconds(kWindowInterval));
+  return {convert_time(now), is_slow && !budget_.is_relief_pending(now),
+          static_cast<std::uint32_t>(std::min<double>(rate, UINT32_MAX)),
+          static_cast<std::uint32_t>(sent_bytes_ - acked_bytes_)};
+}
+
+void Subscriber::send_path_report(MonotonicTime now) {
+  const bool is_delayed = now - drop_time_ < kDropMemory || get_queue_delay(now) >= kMinReportedDelay;
+  if (std::exchange(has_reported_delay_, is_delayed) || is_delayed) send(make_path_report(now));
+}
+
+void Subscriber::answer_probe(const RateProbe& probe, bool has_room) {
+  static const SharedBytes kPadding{Bytes(RateProber::kMaxSizeBytes)};
+  // The window bounds what a client that does not read can request.
+  const bool is_accepted = has_room && is_window_open() && probe.size_bytes <= kPadding.size();
+  send(RateProbeReply{window_floor_.get_round_trip(), kPadding.slice(0, is_accepted ? probe.size_bytes : 0)});
+}
+
 void Subscriber::send(Message encoded) {
   sent_bytes_ += encoded.body.size();
   counters_.sent_bytes += encoded.body.size();
@@ -221,7 +249,8 @@ std::uint64_t Subscriber::get_window_bytes() const {
 }
 
 Duration Subscriber::get_queue_delay(MonotonicTime now) const {
-  return window_floor_.get_queue_delay(now) + (queue_.empty() ? Duration::zero() : now - queue_.front().enqueue_time);
+  const Duration path_delay = sent_bytes_ == acked_bytes_ ? Duration::zero() : window_floor_.get_queue_delay(now);
+  return path_delay + (queue_.empty() ? Duration::zero() : now - queue_.front().enqueue_time);
 }
 
 bool Subscriber::is_window_open() const {
@@ -230,7 +259,8 @@ bool Subscriber::is_window_open() const {
 
 bool Subscriber::has_expired(MonotonicTime now, const QueueEntry& entry) const {
   // A block must not expire before the first picture that precedes it.
-  const ExpiryPolicy& policy = entry.expires_early && first_picture_queue_.empty() ? kEarlyExpiry : kDefaultExpiry;
+  const bool expires_early = entry.expires_early && first_picture_queue_.empty() && !budget_.is_relief_pending(now);
+  const ExpiryPolicy& policy = expires_early ? kEarlyExpiry : kDefaultExpiry;
   return backlog_start_time_ < now - policy.max_burst_duration && now - entry.enqueue_time > policy.max_delay;
 }
 
@@ -269,6 +299,7 @@ void Subscriber::dispatch_block(MonotonicTime now, Subscription& subscription, L
   bool& is_skipping = subscription.cursors[live.block.header.stream].is_skipping;
   if (is_expired || (is_skipping && !live.block.header.is_keyframe)) {
     if (live.block.header.is_keyframe) expiry_time_ = now;
+    if (is_expired) drop_time_ = now;
     is_skipping = true;
     ++counters_.skipped_block_count;
     return;

@@ -91,6 +91,10 @@ class Subscriber {
   void send_location(CameraId camera, GatewayId gateway);
   // Sends what the window allows, and drops the blocks that have waited too long.
   void flush(MonotonicTime now);
+  // Call before each heartbeat to a viewer.
+  void send_path_report(MonotonicTime now);
+  // Requires has_clock(). Unless `has_room`, the reply is a refusal.
+  void answer_probe(const RateProbe& probe, bool has_room);
   // These bypass the queue.
   void send(const ViewerMessage& message) { send(encode_viewer_message(message)); }
   void send(Message encoded);
@@ -107,6 +111,8 @@ class Subscriber {
   [[nodiscard]] std::uint64_t get_window_bytes() const;
   // How long video waits here and on the path.
   [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const;
+  // Requires has_clock().
+  [[nodiscard]] PathReport make_path_report(MonotonicTime now) const;
   // In the last fraction of a second.
   [[nodiscard]] std::uint64_t get_recent_bytes() const {
     return has_clock() ? acked_bytes_ - ack_history_.front().acked_bytes : 0;
@@ -165,6 +171,9 @@ class Subscriber {
   MonotonicTime backlog_start_time_ = kNever;
   // Of the last keyframe that was dropped.
   MonotonicTime expiry_time_ = kDistantPast;
+  // Of the last block of any kind that expired.
+  MonotonicTime drop_time_ = kDistantPast;
+  bool has_reported_delay_ = false;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t acked_bytes_ = 0;
   std::deque<AckSample> ack_history_;

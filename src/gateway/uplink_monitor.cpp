@@ -27,7 +27,7 @@ constexpr Duration kMinCutOffDuration = 2s;
 constexpr Duration kDelayedHeartbeatAge = 3s;
 // It recovers after kMaxReportInterval below this age, since even a slow link passes a new connection's first messages.
 constexpr Duration kTimelyHeartbeatAge = 1s;
-// A link that saves more of its live video is left to UplinkPricer.
+// A link that saves more of its live video is left to CameraOffload.
 constexpr double kMinSavedShare = 0.5;
 // More than a burst of keyframes adds.
 constexpr Duration kSaturatedGrowth = 300ms;
@@ -58,9 +58,9 @@ std::deque<UplinkMonitor::StoredBlock>::iterator UplinkMonitor::find_block(Camer
                               [&](const StoredBlock& stored) { return stored.camera == camera && stored.id == block; });
 }
 
-void UplinkMonitor::record_store(MonotonicTime now, const Block& block, bool is_live) {
+void UplinkMonitor::record_store(MonotonicTime now, const Block& block, bool is_live, std::size_t hop_count) {
   const BlockHeader& header = block.header;
-  if (is_live) pricer_.record_live_block(block.media.size());
+  if (is_live) camera_offload_.record_live_block(now, block, hop_count);
   if (!has_backlog(now)) unsaved_blocks_.clear();
   // A block that is backfilled while it waits is saved only once.
   if (find_block(header.camera, header.id) != unsaved_blocks_.end()) return;
@@ -144,11 +144,12 @@ void UplinkMonitor::poll(MonotonicTime now, std::uint64_t delivered_bytes, const
                                 has_backlog(now) && unsaved_blocks_.front().time > interruption_time_ &&
                                 now - unsaved_blocks_.front().time >= kMaxRetryLatency;
   const bool is_own_fault = is_majority_without(&PeerState::lag_end_time, &PeerState::slow_end_time);
-  const bool is_saturated = is_link_busy_ && has_quorum_ && !is_interrupted &&
-                            get_save_state(now) != SaveState::kNormal &&
-                            slowdown_.get_gradual_growth() >= kSaturatedGrowth;
-  pricer_.poll(now, delivered_bytes, is_saturated, /*can_move_cameras=*/is_own_fault && !is_too_slow_);
-  if ((slowdown_.is_severe() || (has_retry_failed && is_own_fault)) && pricer_.get_saved_share() < kMinSavedShare) {
+  const bool is_lagging =
+      get_save_state(now) != SaveState::kNormal && slowdown_.get_gradual_growth() >= kSaturatedGrowth;
+  camera_offload_.poll(now, delivered_bytes, is_link_busy_ && has_quorum_ && !is_interrupted, is_lagging,
+                       /*can_move_cameras=*/is_own_fault && !is_too_slow_);
+  if ((slowdown_.is_severe() || (has_retry_failed && is_own_fault)) &&
+      camera_offload_.get_saved_share() < kMinSavedShare) {
     slowdown_ = {};
     slow_report_end_time_ = now + kMaxReportInterval;
     if (!hold_down_.is_waiting(now) && is_own_fault) hold_down_.record_failure(now);

@@ -6,20 +6,21 @@
 #include <vector>
 
 #include "core/exponential_backoff.h"
+#include "gateway/camera_offload.h"
 #include "gateway/peer_messages.h"
-#include "gateway/uplink_pricer.h"
 
 namespace ridgeline {
 
 // Detects that this gateway's wired link is too slow for its cameras: its blocks are saved ever later, while those of
-// its peers are not. An outage or a pause, wherever it is, delays saving in one step, and so never counts. UplinkPricer
-// then moves some cameras. Only a link that carries under half of them would lose live video faster than that, and
-// makes all leave. It looks healthy as soon as they have, so that verdict lasts for a hold-down time.
+// its peers are not. An outage or a pause, wherever it is, delays saving in one step, and so never counts.
+// CameraOffload then moves some cameras. Only a link that carries under half of them would lose live video faster than
+// that, and makes all leave. It looks healthy as soon as they have, so that verdict lasts for a hold-down time.
 class UplinkMonitor {
  public:
-  explicit UplinkMonitor(const NodeContext& context) : pricer_(context) {}
+  explicit UplinkMonitor(const NodeContext& context) : camera_offload_(context) {}
 
-  void record_store(MonotonicTime now, const Block& block, bool is_live);
+  // `hop_count` is that of the camera's route.
+  void record_store(MonotonicTime now, const Block& block, bool is_live, std::size_t hop_count);
   void record_saved(MonotonicTime now, CameraId camera, BlockId block);
   void record_peer_state(MonotonicTime now, GatewayId peer, SaveState save_state);
   // `send_time` is a lower bound, on this gateway's clock.
@@ -28,6 +29,8 @@ class UplinkMonitor {
   void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
   // Whether blocks queue in the network, with no viewers left to shed. Otherwise a lag says nothing about its capacity.
   void set_link_busy(bool is_busy) { is_link_busy_ = is_busy; }
+  // As in CameraOffload.
+  void set_watchable_rate(std::optional<double> rate) { camera_offload_.set_watchable_rate(rate); }
 
   // `delivered_bytes` is as in StoreTraffic. `working_peers` could take over the cameras. `is_interrupted` is
   // PeerMonitor::is_interrupted().
@@ -36,7 +39,7 @@ class UplinkMonitor {
 
   [[nodiscard]] SaveState get_save_state(MonotonicTime now) const;
   [[nodiscard]] int count_peers_without_quorum(MonotonicTime now) const;
-  [[nodiscard]] const UplinkPricer& get_pricer() const { return pricer_; }
+  [[nodiscard]] const CameraOffload& get_camera_offload() const { return camera_offload_; }
   [[nodiscard]] bool is_too_slow() const { return is_too_slow_; }
 
  private:
@@ -88,7 +91,7 @@ class UplinkMonitor {
   MonotonicTime own_delay_time_ = kDistantPast;
   MonotonicTime slow_report_end_time_ = kDistantPast;
   ExponentialBackoff hold_down_{30s, 8min, 8min};
-  UplinkPricer pricer_;
+  CameraOffload camera_offload_;
   bool has_quorum_ = true;
   bool is_link_busy_ = false;
   bool is_too_slow_ = false;

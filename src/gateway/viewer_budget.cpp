@@ -23,6 +23,8 @@ constexpr double kDrainFactor = 1.2;
 constexpr Duration kMaxSubscriberDelay = 200ms;
 constexpr Duration kArchiveLimitDuration = 3s;
 constexpr double kBacklogFactor = 1.3;
+// Of the video that viewer gateways pass on, while that is delayed. Each block that they miss crosses the link twice.
+constexpr double kMinBacklogShare = 0.05;
 // The capacity grows by this share, times the intervals since the last episode: 7% after 2 s, and twofold after 6 s.
 constexpr double kProbeAcceleration = 0.0015;
 // By then, what the subscribers had in flight has left the link.
@@ -39,8 +41,14 @@ void ViewerBudget::refill_tokens(MonotonicTime now) {
 bool ViewerBudget::is_making_room() const { return capacity_ && episode_.interval_count <= kMaxTrialIntervalCount; }
 
 std::optional<DataRate> ViewerBudget::get_archive_limit(MonotonicTime now) const {
-  const DataRate limit{std::llround(8 * kBacklogFactor * mean_live_rate_)};
+  const double backlog_share = are_subscribers_delayed_ ? kMinBacklogShare : kBacklogFactor - 1;
+  const DataRate limit{std::llround(
+      8 * (kBacklogFactor * (mean_live_rate_ - mean_carriable_rate_) + backlog_share * mean_carriable_rate_))};
   return now < archive_limit_end_time_ && limit.bits_per_second > 0 ? std::optional(limit) : std::nullopt;
+}
+
+bool ViewerBudget::is_draining_backlog(MonotonicTime now) const {
+  return get_archive_limit(now) && !(are_subscribers_delayed_ && 2 * mean_carriable_rate_ > mean_live_rate_);
 }
 
 void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
@@ -52,12 +60,19 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   const double subscriber_rate = static_cast<double>(sample.subscriber_bytes - start.subscriber_bytes) / elapsed_s;
   mean_live_rate_ +=
       kMeanWeight * (static_cast<double>(sample.live_bytes - start.live_bytes) / elapsed_s - mean_live_rate_);
-  mean_total_rate_ += kMeanWeight * (archive_rate + subscriber_rate - mean_total_rate_);
+  mean_carriable_rate_ +=
+      kMeanWeight *
+      (static_cast<double>(sample.carriable_bytes - start.carriable_bytes) / elapsed_s - mean_carriable_rate_);
+  link_rate_ = archive_rate + subscriber_rate;
+  mean_total_rate_ += kMeanWeight * (link_rate_ - mean_total_rate_);
   const bool is_delayed = std::exchange(min_delay_, Duration::max()) > kTargetDelay;
-  if (sample.subscriber_queue_delay > kMaxSubscriberDelay && (is_delayed || now < archive_limit_end_time_) &&
-      archive_rate > kMinProgressFactor * mean_live_rate_) {
-    archive_limit_end_time_ = now + kArchiveLimitDuration;
-  }
+  are_subscribers_delayed_ = sample.subscriber_queue_delay > kMaxSubscriberDelay;
+  // A limit on the subscribers delays them too.
+  const bool has_backlog = !capacity_ && (is_delayed || now < archive_limit_end_time_) &&
+                           archive_rate > kMinProgressFactor * mean_live_rate_;
+  // The subscribers' video is then the archive's copy too, so a limit on them would not speed up saving.
+  const bool is_carried = (is_delayed || is_relief_pending(now)) && 2 * mean_carriable_rate_ > mean_live_rate_;
+  if (are_subscribers_delayed_ && (has_backlog || is_carried)) archive_limit_end_time_ = now + kArchiveLimitDuration;
   const double reserved_rate = (is_delayed ? kDrainFactor : 1) * mean_live_rate_;
   if (is_delayed && now >= archive_limit_end_time_ && archive_rate < kMinProgressFactor * mean_live_rate_ &&
       !backoff_.is_waiting(now))

@@ -22,6 +22,8 @@ class ViewerBudget {
     std::uint64_t live_bytes = 0;
     std::uint64_t archive_bytes = 0;
     std::uint64_t subscriber_bytes = 0;
+    // The part of `live_bytes` that viewer gateways subscribe to, and so can pass on.
+    std::uint64_t carriable_bytes = 0;
   };
 
   explicit ViewerBudget(const NodeContext& context) : log_warning_(context.log_warning) {}
@@ -30,11 +32,21 @@ class ViewerBudget {
   void poll(MonotonicTime now, const Sample& sample);
   void refill_tokens(MonotonicTime now);
   void spend_tokens(std::size_t size_bytes) { token_bytes_ -= capacity_ ? static_cast<double>(size_bytes) : 0; }
+  // Viewers or cameras are being moved, so until `end_time` a queue is no reason to drop video early or to change
+  // paths.
+  void set_relief_end_time(MonotonicTime end_time) { relief_end_time_ = end_time; }
 
+  [[nodiscard]] bool is_relief_pending(MonotonicTime now) const { return now < relief_end_time_; }
   [[nodiscard]] bool has_tokens() const { return !capacity_ || token_bytes_ >= 0; }
   [[nodiscard]] bool is_limiting() const { return capacity_.has_value(); }
-  // For the archive, while its backlog delays subscribers.
+  // What the link has carried in the last interval, or would without the limit, in bytes per second.
+  [[nodiscard]] double get_link_rate() const { return std::max(link_rate_, capacity_.value_or(0)); }
+  // The same, or the mean of about a second if that is higher.
+  [[nodiscard]] double get_mean_link_rate() const { return std::max(get_link_rate(), mean_total_rate_); }
+  // For the copies that go to the archive directly, while they delay subscribers.
   [[nodiscard]] std::optional<DataRate> get_archive_limit(MonotonicTime now) const;
+  // Whether that limit leaves a backlog enough of the link to cause a queue.
+  [[nodiscard]] bool is_draining_backlog(MonotonicTime now) const;
   // Whether the copies queue, but may yet get what the subscribers use.
   [[nodiscard]] bool is_making_room() const;
 
@@ -56,7 +68,10 @@ class ViewerBudget {
   double limit_ = 0;
   // Of Sample::live_bytes.
   double mean_live_rate_ = 0;
+  double mean_carriable_rate_ = 0;
   double mean_total_rate_ = 0;
+  double link_rate_ = 0;
+  bool are_subscribers_delayed_ = false;
   double token_bytes_ = 0;
   MonotonicTime refill_time_ = kDistantPast;
   MonotonicTime interval_start_time_ = kDistantPast;
@@ -66,6 +81,7 @@ class ViewerBudget {
   Episode episode_;
   int calm_interval_count_ = 0;
   MonotonicTime archive_limit_end_time_ = kDistantPast;
+  MonotonicTime relief_end_time_ = kDistantPast;
   // After a limit that did not help.
   ExponentialBackoff backoff_{5s, 8min, 1min};
 };

@@ -26,6 +26,8 @@ class WindowFloor {
     if (!probe_ || acked_bytes < probe_->end_offset) return;
     const Duration delay = std::max<Duration>(now - probe_->send_time, 1ms);
     path_.add_sample(now, delay);
+    const double rate = compute_probe_rate(now);
+    if (rate > rate_ || is_probe_queued(now)) rate_ = rate;
     if (!can_shrink_) return probe_.reset();
     record_round_trip(delay);
     const std::uint64_t carried_bytes = probe_->unacked_bytes * (round_trip_ + kTargetDelay).count() / delay.count();
@@ -38,6 +40,10 @@ class WindowFloor {
   // The least so far.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const { return path_.get_queue_delay(now); }
+  // In bytes per second. Only a queue shows the line's rate, so until there has been one, this is a lower bound.
+  [[nodiscard]] double get_rate(MonotonicTime now) const {
+    return probe_ && is_probe_queued(now) ? std::min(rate_, compute_probe_rate(now)) : rate_;
+  }
   [[nodiscard]] bool is_line_slow() const { return size_bytes_ < kDefaultBytes; }
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 
@@ -47,6 +53,8 @@ class WindowFloor {
   // Beyond the round trip.
   static constexpr Duration kTargetDelay = 400ms;
   static constexpr Duration kMaxDelay = 600ms;
+  // Three times the delay of an ack.
+  static constexpr Duration kMinQueueDelay = 300ms;
 
   struct Probe {
     MonotonicTime send_time;
@@ -54,7 +62,18 @@ class WindowFloor {
     std::uint64_t unacked_bytes = 0;
   };
 
+  // These require a probe.
+  [[nodiscard]] bool is_probe_queued(MonotonicTime now) const {
+    return now - probe_.value().send_time >= round_trip_ + kMinQueueDelay;
+  }
+  [[nodiscard]] double compute_probe_rate(MonotonicTime now) const {
+    const Probe& probe = probe_.value();
+    const Duration delay = now - probe.send_time - (is_probe_queued(now) ? round_trip_ : 0us);
+    return static_cast<double>(probe.unacked_bytes) / to_seconds(std::max<Duration>(delay, 1ms));
+  }
+
   bool can_shrink_;
+  double rate_ = 0;
   std::uint64_t size_bytes_ = kDefaultBytes;
   Duration round_trip_ = kLiveDeadline;
   std::optional<Probe> probe_;

@@ -170,10 +170,9 @@ Bytes encode_feedback(const FeedbackMessage& feedback) {
                   feedback.overdue_blocks.size() <= kMaxOverdueBlocks);
   Bytes plaintext;
   ByteWriter writer(plaintext);
-  // Bit 2 makes a camera of 0.5.0 discard its pending blocks.
-  writer.write(pack_flags(feedback.watcher_count > 0, feedback.has_clock_bound, false, feedback.is_pinned.has_value(),
-                          feedback.is_pinned.value_or(false), feedback.is_substream_requested,
-                          feedback.is_utc_confirmed, feedback.lacks_archive_quorum));
+  writer.write(pack_flags(feedback.watcher_count > 0, feedback.has_clock_bound, feedback.is_turned_away,
+                          feedback.is_pinned.has_value(), feedback.is_pinned.value_or(false),
+                          feedback.is_substream_requested, feedback.is_utc_confirmed, feedback.lacks_archive_quorum));
   writer.write(feedback.status_counter);
   writer.write(feedback.granted_epoch);
   writer.write_time(feedback.gateway_time);
@@ -224,6 +223,7 @@ std::optional<FeedbackMessage> decode_feedback(ByteView plaintext) {
                            .gateway_utc = reader.read_time<UtcTime>(),
                            .watcher_count = test_flag(flags, 0) ? reader.read<std::uint8_t>() : std::uint8_t{0},
                            .has_clock_bound = test_flag(flags, 1)};
+  feedback.is_turned_away = test_flag(flags, 2);
   if (test_flag(flags, 3)) feedback.is_pinned = test_flag(flags, 4);
   feedback.is_substream_requested = test_flag(flags, 5);
   feedback.is_utc_confirmed = test_flag(flags, 6);

@@ -174,6 +174,8 @@ struct FeedbackMessage {
   bool is_utc_confirmed = false;
   // The gateway reaches too few writable archive nodes to save this camera's blocks.
   bool lacks_archive_quorum = false;
+  // The gateway's wired link has no room for this camera.
+  bool is_turned_away = false;
   std::optional<ArchiveAnswer> archive_answer;
   RateGrant grant;
   // Not encoded. The camera sets how much later than `gateway_utc` the gateway's time may be.

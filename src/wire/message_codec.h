@@ -34,6 +34,7 @@ class FieldWriter {
     write_block_header(writer_, block.header);
     message_.body = block.media;
   }
+  void write(const SharedBytes& body) { message_.body = body; }
   // Clamps to the range that ByteReader accepts, so that min() and max() can stand for an open interval.
   template <typename Clock>
   void write(const std::chrono::time_point<Clock, Duration>& time) {
@@ -88,6 +89,10 @@ class FieldReader {
   }
   void read(Block& block) {
     block = {read_block_header(reader_), message_.body};
+    is_body_read_ = true;
+  }
+  void read(SharedBytes& body) {
+    body = message_.body;
     is_body_read_ = true;
   }
   template <typename Clock>

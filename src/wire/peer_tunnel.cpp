@@ -5,7 +5,7 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 // Above the types of the archive protocol, which shares the connection.
 constexpr std::uint8_t kType = 192;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{64} << 20;
@@ -28,7 +28,7 @@ Message encode_tunnel_message(const TunnelMessage& message) {
 std::optional<TunnelMessage> parse_tunnel_message(const Message& message) {
   ByteReader reader(message.header);
   if (reader.read<std::uint8_t>() != kVersion || reader.read<std::uint8_t>() != kType) return std::nullopt;
-  TunnelMessage parsed{reader.read_enum(TunnelMessageKind::kRefusal), reader.read<GatewayId>(),
+  TunnelMessage parsed{reader.read_enum(TunnelMessageKind::kSlowLineReport), reader.read<GatewayId>(),
                        reader.read<std::uint64_t>(), reader.read<std::uint64_t>()};
   if (!reader.is_valid()) return std::nullopt;
   const ByteView header = reader.read_remaining();

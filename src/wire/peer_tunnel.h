@@ -7,13 +7,28 @@
 
 namespace ridgeline {
 
-enum class TunnelMessageKind : std::uint8_t { kProbe, kProbeReply, kData, kRefusal };
+// The gateway with the lower ID is the *dialer*, which alone opens tunnels.
+enum class TunnelMessageKind : std::uint8_t {
+  // The sender finds the link silent.
+  kProbe,
+  // The replies of a gateway that hears the dialer, that does not, and that has just been paused.
+  kProbeReply,
+  kData,
+  kRefusal,
+  kSilenceReply,
+  kPauseReply,
+  // Its body is padding, whose size the reply has in `tunnel_id`.
+  kRateProbe,
+  kRateProbeReply,
+  // To the dialer. The sender's direction is slow, and a tunnel would be faster, or would not.
+  kTunnelRequest,
+  kSlowLineReport,
+};
 
 struct TunnelMessage {
   TunnelMessageKind kind = TunnelMessageKind::kProbe;
   // The destination on the way to the archive node, and the source on the way from it.
   GatewayId gateway = 0;
-  // Of kData. A probe or its reply has the lag of the connection here, as docs/wired-protocol.md describes.
   std::uint64_t tunnel_id = 0;
   // Each direction of a tunnel numbers its kData from 0. A probe has its sender's time here, which the reply repeats.
   std::uint64_t sequence = 0;

@@ -226,11 +226,35 @@ struct TimelineDates {
   std::vector<FootageSpan> unchecked_spans;
 };
 
+// What the gateway measures of this connection. It precedes each heartbeat while video waits, and once more after that.
+struct PathReport {
+  // Never later than the truth.
+  MonotonicTime send_time;
+  // Video waits for long or expires, and the gateway has no remedy of its own.
+  bool is_slow = false;
+  // What the connection carries.
+  std::uint32_t bytes_per_second = 0;
+  // Ahead of this report. If that is late, they show the rate sooner than their acks do.
+  std::uint32_t unacked_bytes = 0;
+};
+
+// Asks for padding, to measure a connection; see RateProber.
+struct RateProbe {
+  std::uint32_t size_bytes = 0;
+};
+
+struct RateProbeReply {
+  // The connection's least.
+  Duration round_trip{};
+  // Empty if the gateway has no room for more video.
+  SharedBytes padding;
+};
+
 // The index of an alternative is its message type on the wire, so new ones go last.
-using ViewerMessage =
-    std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat, StreamBlock, StallNotice,
-                 ArchiveBlock, ArchivePageEnd, TimelineReply, SubscribeStreams, StreamMedia, CameraLocation,
-                 ArchivePageFailure, GatewayIdentity, StreamStart, TimelineDates>;
+using ViewerMessage = std::variant<ClientHeartbeat, Subscribe, Unsubscribe, ArchiveRequest, GatewayHeartbeat,
+                                   StreamBlock, StallNotice, ArchiveBlock, ArchivePageEnd, TimelineReply,
+                                   SubscribeStreams, StreamMedia, CameraLocation, ArchivePageFailure, GatewayIdentity,
+                                   StreamStart, TimelineDates, PathReport, RateProbe, RateProbeReply>;
 
 Message encode_viewer_message(const ViewerMessage& message);
 // Empty if `message` is malformed or has another version.

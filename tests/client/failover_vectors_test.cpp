@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <set>
@@ -33,18 +34,18 @@ class ScriptedGateways final : public WiredNetwork {
       for (const NodeId gateway : std::set(dialed_)) {
         if (is_listed("silent", gateway.index)) continue;
         if (connected_.insert(gateway).second) selector_.handle_connected(now_, gateway);
+        const bool is_slow = is_listed("slow", gateway.index);
+        answer_probe(gateway, is_slow, is_listed("refusing", gateway.index));
+        const bool is_late = is_listed("late", gateway.index);
+        const bool is_active = gateway == selector_.get_active();
+        selector_.handle_report(
+            now_, gateway,
+            {now_ - (is_late && is_active ? 1s : 0s), is_slow && is_active && !is_late, kSlowRate, kSlowRate});
         const GatewayHeartbeat heartbeat{is_listed("isolated", gateway.index), step.value("unreachable", GatewayIds())};
         selector_.count_message(now_, gateway, encode_viewer_message(heartbeat));
         selector_.handle_heartbeat(now_, gateway, heartbeat);
       }
       static_cast<void>(selector_.poll(now_));
-      const auto connection = selector_.choose_connection(now_, std::nullopt, std::nullopt);
-      if (!connection || is_listed("silent", connection->id)) continue;
-      if (is_listed("delayed", connection->id)) {
-        selector_.record_delay(*connection);
-      } else {
-        selector_.record_live_media(now_, connection->gateway);
-      }
     }
     return active;
   }
@@ -53,11 +54,28 @@ class ScriptedGateways final : public WiredNetwork {
   void disconnect(NodeId peer) override {
     dialed_.erase(peer);
     connected_.erase(peer);
+    probes_.erase(peer);
   }
-  void send(NodeId /*peer*/, Message /*message*/) override {}
+  void send(NodeId peer, Message message) override {
+    const ViewerMessage parsed = parse_viewer_message(message).value();
+    if (const auto* probe = std::get_if<RateProbe>(&parsed)) probes_[peer] = {now_, probe->size_bytes};
+  }
   [[nodiscard]] std::size_t get_backlog_bytes(NodeId /*peer*/) const override { return 0; }
 
  private:
+  // Bytes per second.
+  static constexpr std::uint32_t kSlowRate = 40'000;
+
+  void answer_probe(NodeId gateway, bool is_slow, bool is_refused) {
+    const auto probe = probes_.find(gateway);
+    if (probe == probes_.end()) return;
+    const auto [send_time, size_bytes] = probe->second;
+    if (is_slow && to_seconds(now_ - send_time) * kSlowRate < size_bytes) return;
+    probes_.erase(probe);
+    selector_.handle_probe_reply(now_, gateway, {0us, SharedBytes(Bytes(is_refused ? 0 : size_bytes))});
+  }
+
+  std::map<NodeId, std::pair<MonotonicTime, std::uint32_t>> probes_;
   MonotonicTime now_;
   std::set<NodeId> dialed_;
   std::set<NodeId> connected_;

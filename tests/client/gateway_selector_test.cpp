@@ -65,44 +65,5 @@ TEST_F(RenumberedGateways, FollowsACameraToTheGatewayWithItsLocationsId) {
   }
 }
 
-TEST_F(RenumberedGateways, LeavesADelayedPathOnceTheAlternativeHasBeenHealthyForLongEnough) {
-  run_for(1s);
-  selector.record_delay(connection.value());
-  run_for(1s);
-  ASSERT_EQ(connection.value().gateway, get_address(0));
-  run_for(2s);
-  EXPECT_EQ(connection.value().gateway, get_address(1));
-}
-
-TEST_F(RenumberedGateways, PathWhoseHeartbeatsWaitInAQueueIsAnAlternativeOnlyToAFrozenOne) {
-  run_for(10s);
-  const auto run_with_queue = [&] {
-    // All connections share the queue.
-    now += 200ms;
-    run_for(1s);
-    selector.record_delay(connection.value());
-    run_for(100ms);
-  };
-  for (int index = 0; index < 10; ++index) {
-    selector.record_live_media(now, get_address(0));
-    run_with_queue();
-    ASSERT_EQ(connection.value().gateway, get_address(0));
-  }
-  for (int index = 0; index < 2; ++index) run_with_queue();
-  run_for(200ms);
-  EXPECT_EQ(connection.value().gateway, get_address(1));
-}
-
-TEST_F(RenumberedGateways, PathThatDelaysALargeMessageIsNoAlternativeToADelayedOne) {
-  for (const int report_count : {1, 2}) {
-    run_for(200s);
-    ASSERT_EQ(connection.value().gateway, get_address(0));
-    for (int index = 0; index < report_count; ++index) selector.count_message(now, get_address(1), {});
-    selector.record_delay(connection.value());
-    run_for(100ms);
-    EXPECT_EQ(connection.value().gateway, get_address(report_count == 1 ? 1 : 0));
-  }
-}
-
 }  // namespace
 }  // namespace ridgeline

@@ -1,6 +1,5 @@
 // One wired path is slow or dead, while the others work.
 #include "gateway/test_cluster.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -199,11 +198,9 @@ TEST(SlowLine, ChangeOfGatewayDoesNotCatchUp) {
     EXPECT_LT(measure_extra_freeze_s({rate_bit_s}, 0), 1) << rate_bit_s << " bit/s";
 }
 
-TEST(SlowLine, ChangeOfGatewayFreezesVideoWithLargeKeyframes) {
-  const double extra_freeze_s = measure_extra_freeze_s({900'000}, 100'000);
-  // Video resumes.
-  ASSERT_LT(extra_freeze_s, 10);
-  EXPECT_KNOWN_BUG(363, extra_freeze_s < 1);
+TEST(SlowLine, SecondGatewayDoesNotFreezeVideoWithLargeKeyframes) {
+  for (const std::int64_t rate_bit_s : {700'000, 900'000, 1'100'000, 1'300'000, 1'800'000})
+    EXPECT_LT(measure_extra_freeze_s({rate_bit_s}, 100'000), 1) << rate_bit_s << " bit/s";
 }
 
 TEST(SlowPaths, ViewerUsesBothGatewaysIfNeitherPathCarriesAllCameras) {

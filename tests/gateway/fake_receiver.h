@@ -33,7 +33,7 @@ struct FakeReceiver : CameraReceiver {
   void set_cameras_without_quorum(const std::set<CameraId>& cameras) override { cameras_without_quorum = cameras; }
   void set_isolation(MonotonicTime /*now*/, Isolation value) override { isolation = value; }
   void set_uplink_capacity(MonotonicTime /*now*/, std::optional<DataRate> value) override { uplink_capacity = value; }
-  void set_uplink_surcharge_m(MonotonicTime /*now*/, double value) override { surcharge_m = value; }
+  void set_turned_away_cameras(const std::set<CameraId>& cameras) override { turned_away_cameras = cameras; }
   [[nodiscard]] bool is_radio_working(MonotonicTime /*now*/) const override { return has_radio; }
 
   Listener& listener;
@@ -42,7 +42,7 @@ struct FakeReceiver : CameraReceiver {
   std::set<CameraId> cameras_without_quorum;
   Isolation isolation = Isolation::kNone;
   std::optional<DataRate> uplink_capacity;
-  double surcharge_m = 0;
+  std::set<CameraId> turned_away_cameras;
   std::map<CameraId, bool> watched;
   std::map<CameraId, int> watcher_counts;
   std::map<CameraId, bool> substream_requests;

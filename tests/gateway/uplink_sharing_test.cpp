@@ -116,7 +116,7 @@ TEST(UplinkSharing, ViewersMoveToAPeerAndNoCameraDoes) {
   }
   EXPECT_THAT(get_metric(cluster.get_gateway(0), "uplink_offloaded_cameras"),
               ::testing::AllOf(::testing::Ge(2), ::testing::Le(7)));
-  EXPECT_EQ(cluster.get_receiver(0).surcharge_m, 0);
+  EXPECT_THAT(cluster.get_receiver(0).turned_away_cameras, IsEmpty());
   EXPECT_THAT(cluster.log_lines, Contains(HasSubstr("moving viewers")));
   EXPECT_THAT(cluster.log_lines, Not(Contains(HasSubstr("avoid"))));
 
@@ -125,15 +125,34 @@ TEST(UplinkSharing, ViewersMoveToAPeerAndNoCameraDoes) {
   EXPECT_EQ(get_metric(cluster.get_gateway(0), "uplink_offloaded_cameras"), 0);
 }
 
-// Camera N is N + 1 km nearer to gateway 0 than to gateway 1, and learns of a surcharge after a second.
+TEST(UplinkSharing, LaterViewersMoveBeforeTheyFillAKnownLink) {
+  TestCluster cluster(2);
+  add_cameras(cluster);
+  const std::vector<TestViewer*> viewers = add_viewers(cluster, 10, 8, {0, 1});
+  cluster.get_status(0).link_rate = DataRate{65'000'000};
+  cluster.run_for(8s);
+  const double initial_count = get_metric(cluster.get_gateway(0), "uplink_offloaded_cameras");
+  cluster.log_lines.clear();
+  // Keyframes of 100 ms ago leave no GOP to fetch, which would be a burst of its own.
+  for (CameraId camera = 8; camera < 14; ++camera) cluster.cameras[camera].gop_block_count = 1;
+  for (CameraId camera = 8; camera < 14; ++camera) {
+    cluster.run_for(1s);
+    for (TestViewer* viewer : viewers) viewer->subscribe(camera);
+  }
+  EXPECT_LT(measure_max_backlog_s(cluster, 2s), 0.1);
+  EXPECT_GT(get_metric(cluster.get_gateway(0), "uplink_offloaded_cameras"), initial_count + 3);
+  EXPECT_THAT(cluster.log_lines, Not(Contains(HasSubstr("limiting the viewers"))));
+}
+
+// The cameras prefer gateway 0, and learn after a second that it turns them away.
 TEST(UplinkSharing, SlowLinkMovesOnlyTheCamerasThatItMustAndGetsThemBackOnceItHeals) {
   TestCluster cluster(2);
   add_cameras(cluster);
   const auto run_cameras = [&](int duration_s) {
     for (int second = 0; second < duration_s; ++second) {
-      const double surcharge_m = cluster.get_receiver(0).surcharge_m;
+      const std::set<CameraId> turned_away = cluster.get_receiver(0).turned_away_cameras;
       cluster.run_for(1s);
-      for (auto& [id, camera] : cluster.cameras) camera.gateway = surcharge_m > 1000 * (id + 1) ? 1 : 0;
+      for (auto& [id, camera] : cluster.cameras) camera.gateway = turned_away.contains(id) ? 1 : 0;
     }
     return std::ranges::count_if(cluster.cameras, [](const auto& entry) { return entry.second.gateway == 0U; });
   };

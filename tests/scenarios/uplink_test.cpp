@@ -1,6 +1,8 @@
 // The whole system behind narrow wired links.
+#include <fstream>
+#include <set>
+
 #include "scenarios/scenario_run.h"
-#include "support/known_bug.h"
 #include "testbed/simulator/campaign.h"
 
 namespace ridgeline {
@@ -25,7 +27,7 @@ TEST(NarrowUplinks, LimitOfTheViewersEndsWithABriefCollapse) {
   EXPECT_EQ(run_campaign_scenario(generate_campaign_scenario(710105), directory.get_path()), std::nullopt);
 }
 
-TEST(NarrowUplinks, BacklogOfAWiredOutageDelaysLiveVideo) {
+TEST(NarrowUplinks, BacklogOfAWiredOutageDoesNotFreezeLiveVideo) {
   const std::string text = kSmallValley + make_event("throttle_wired", "gateway:0", 0, "rate_mbit_s = 4.5") +
                            make_event("kill", "gateway:1", 0) +
                            make_event("isolate_wired", "gateway:0", 1, "duration_s = 8");
@@ -35,7 +37,28 @@ TEST(NarrowUplinks, BacklogOfAWiredOutageDelaysLiveVideo) {
                      {"topology.viewer_gateway_count=2", "topology.archive_count=5", "duration_s=25", "drain_s=60"}),
       {directory.get_path(), 1});
   ASSERT_EQ(report.at("saved_ratio"), 1);
-  EXPECT_KNOWN_BUG(380, report.at("violations").at("slow_reroute") == 0);
+  EXPECT_EQ(report.at("violations").at("slow_reroute"), 0);
+}
+
+// All 24 cameras are nearest to gateway 0, whose link falls to two thirds of their 12 Mbit/s.
+TEST(NarrowUplinks, SuddenShortageBehindViewerGatewaysMovesOnlySomeCameras) {
+  const ScenarioRun run(kSmallValley + make_event("throttle_wired", "gateway:0", 2, "rate_mbit_s = 8.5"),
+                        {"topology.viewer_gateway_count=2", "topology.camera_count=24", "video.bitrate_kbit_s=500",
+                         "topology.gateway_positions_km=[[3, 4], [0, 4]]", "duration_s=15"});
+  std::map<int, std::set<int>> cameras_by_gateway;
+  for (const auto& file : std::filesystem::directory_iterator(run.get_directory() / "history")) {
+    std::ifstream stream(file.path());
+    for (std::string line; std::getline(stream, line);) {
+      if (line.find("\"decoded\"") == std::string::npos) continue;
+      const auto event = nlohmann::json::parse(line);
+      if (event.at("time_us") > 18'000'000)
+        cameras_by_gateway[event.at("gateway")].insert(event.at("camera").get<int>());
+    }
+  }
+  EXPECT_GE(cameras_by_gateway[0].size(), 7);
+  EXPECT_GE(cameras_by_gateway[1].size(), 7);
+  EXPECT_GE(run.get_figure("/live_ratio_p1"), 0.85);
+  EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
 }
 
 }  // namespace

@@ -144,9 +144,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     allocator_.set_wired_capacity(capacity);
   }
 
-  void set_uplink_surcharge_m(MonotonicTime /*now*/, double surcharge_m) override {
-    mesh_.set_uplink_surcharge_m(static_cast<float>(surcharge_m));
-  }
+  void set_turned_away_cameras(const std::set<CameraId>& cameras) override { turned_away_cameras_ = cameras; }
 
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const override { return mesh_.is_radio_working(now); }
 
@@ -388,6 +386,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     feedback.gateway_utc = context_.wall_clock->get_utc(now);
     feedback.is_utc_confirmed = is_clock_reliable(now);
     feedback.lacks_archive_quorum = cameras_without_quorum_.contains(id);
+    feedback.is_turned_away = turned_away_cameras_.contains(id);
     if (feedback.is_utc_confirmed || !feedback.lacks_archive_quorum) camera.session.finalize_epoch();
     feedback.watcher_count = static_cast<std::uint8_t>(std::min(camera.watcher_count, kMaxWatcherCount));
     feedback.is_substream_requested = camera.is_substream_requested;
@@ -436,6 +435,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   std::optional<UtcTime> min_grant_utc_;
   bool is_clock_confirmed_ = true;
   std::set<CameraId> cameras_without_quorum_;
+  std::set<CameraId> turned_away_cameras_;
   Isolation isolation_ = Isolation::kNone;
   // Of the frame that is being handled.
   Duration socket_wait_{};

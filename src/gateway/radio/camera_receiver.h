@@ -109,8 +109,8 @@ class CameraReceiver : public Node {
   virtual void set_isolation(MonotonicTime now, Isolation isolation) = 0;
   // The video, live and backfill, that the wired link can carry. Empty if no limit is known.
   virtual void set_uplink_capacity(MonotonicTime /*now*/, std::optional<DataRate> /*capacity*/) {}
-  // Cameras take this gateway for that much farther away.
-  virtual void set_uplink_surcharge_m(MonotonicTime /*now*/, double /*surcharge_m*/) {}
+  // The cameras that should use another gateway if they can. Initially none.
+  virtual void set_turned_away_cameras(const std::set<CameraId>& /*cameras*/) {}
   // False once the neighbors have stopped answering.
   [[nodiscard]] virtual bool is_radio_working(MonotonicTime now) const = 0;
 };

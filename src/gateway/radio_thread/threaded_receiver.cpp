@@ -212,8 +212,8 @@ class ProtocolSide final : public ThreadedReceiver {
   void set_uplink_capacity(MonotonicTime /*now*/, std::optional<DataRate> capacity) override {
     call_receiver(&CameraReceiver::set_uplink_capacity, capacity);
   }
-  void set_uplink_surcharge_m(MonotonicTime /*now*/, double surcharge_m) override {
-    call_receiver(&CameraReceiver::set_uplink_surcharge_m, surcharge_m);
+  void set_turned_away_cameras(const std::set<CameraId>& cameras) override {
+    call_receiver(&CameraReceiver::set_turned_away_cameras, cameras);
   }
 
  private:

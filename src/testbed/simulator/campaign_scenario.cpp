@@ -138,6 +138,23 @@ class ScenarioGenerator {
     if (random_.draw_bernoulli(0.3)) append_camera_fault();
   }
 
+  // One radio gateway's link suddenly carries only part of its cameras, while the others work.
+  void append_shortage_scenario() {
+    viewer_gateway_count_ = choose({0, 2, 2});
+    append_dense_topology(/*min_gateway_count=*/2, /*camera_factor=*/4);
+    append_fifo_radio();
+    append_workload();
+    append("\n[wired]\ndelay_ms = {}\n", choose({0, 0, 5, 20}));
+    const double share_mbit_s = camera_count_ * bitrate_kbit_s_ / 1000.0 / gateway_count_;
+    const std::string gateway = draw_node("gateway", gateway_count_);
+    const double start_s = random_.draw_uniform(0, kDurationS / 2);
+    append_event("throttle_wired", gateway, start_s, random_.draw_uniform(3, kDurationS - start_s));
+    append("rate_mbit_s = {:.3f}\n",
+           0.8 + share_mbit_s * (viewer_gateway_count_ > 0 ? 1 : 3) * random_.draw_uniform(0.4, 1));
+    for (int count = draw_integer(0, 2); count > 0; --count)
+      append_transient_event(choose({"kill", "power_loss", "pause"}), "archive:0");
+  }
+
   std::string take_text() { return fmt::format("drain_s = {}\n{}", drain_s_, text_); }
 
  private:
@@ -159,11 +176,11 @@ class ScenarioGenerator {
     return {random_.draw_uniform(0, width_km_), random_.draw_uniform(0, height_km_)};
   }
 
-  void append_dense_topology() {
+  void append_dense_topology(int min_gateway_count = 1, int camera_factor = 1) {
     width_km_ = draw_integer(8, 13);
     height_km_ = draw_integer(4, 6);
-    camera_count_ = draw_integer(2, 5);
-    gateway_count_ = choose({1, 2, 2, 2, 3});
+    camera_count_ = camera_factor * draw_integer(2, 5);
+    gateway_count_ = std::max(choose({1, 2, 2, 2, 3}), min_gateway_count);
     archive_count_ = choose({3, 3, 3, 4, 5});
     append("\n[topology]\nwidth_km = {}\nheight_km = {}\nrelay_count = {}\n", width_km_, height_km_,
            width_km_ * height_km_ * 2 / 3);
@@ -500,6 +517,12 @@ std::string generate_radio_scenario(std::uint64_t seed) {
 std::string generate_uplink_scenario(std::uint64_t seed) {
   ScenarioGenerator generator(seed, SeedStream::kUplinkCampaign, to_seconds(kRecoveryDrain));
   generator.append_uplink_scenario();
+  return generator.take_text();
+}
+
+std::string generate_shortage_scenario(std::uint64_t seed) {
+  ScenarioGenerator generator(seed, SeedStream::kUplinkCampaign, to_seconds(kRecoveryDrain));
+  generator.append_shortage_scenario();
   return generator.take_text();
 }
 

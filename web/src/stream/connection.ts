@@ -5,6 +5,7 @@ import {
   type GatewayMessage,
   parseMessage,
 } from "./messages";
+import type { PathMonitor } from "./path_monitor";
 
 /** Three heartbeat intervals. */
 export const RESPONSE_TIMEOUT_MS = 300;
@@ -46,15 +47,8 @@ export class Connection {
   lastInputTimeMs: number;
   /** Since when it has been responsive and its gateway not isolated; Infinity if it is not. */
   healthySinceMs = Infinity;
-  /** Since the selector's last poll, video on it has been missing or stalled as "slow_connection". */
-  hasNewDelay = false;
-  /** When the selector last saw such a delay, unless it has since judged the freeze. */
-  delayTimeMs = -Infinity;
-  /** When a small message last ended a long silence. */
-  cutEndTimeMs = -Infinity;
-  /** When a message without media last arrived late. */
-  queueTimeMs = -Infinity;
-  lastMediaTimeMs = -Infinity;
+  /** Twice the time that the last message took, if it was large. The next one may be large too. */
+  expectedSilenceMs = 0;
   /** The last message was a StreamStart, which a block follows at once. */
   private hasAnnouncedBlock = false;
   private firstSubscription: "none" | "sent" | "answered" = "none";
@@ -65,6 +59,7 @@ export class Connection {
 
   constructor(
     readonly address: GatewayAddress,
+    private readonly path: PathMonitor,
     private readonly transport: Transport,
     private readonly listener: ConnectionListener,
   ) {
@@ -95,6 +90,11 @@ export class Connection {
     if (message.type === "subscribe" && this.firstSubscription === "none") this.firstSubscription = "sent";
   }
 
+  /** Does nothing if `sizeBytes` is null. */
+  sendProbe(sizeBytes: number | null): void {
+    if (sizeBytes !== null) this.send({ type: "rateProbe", sizeBytes });
+  }
+
   sendDueHeartbeat(nowMs: number): void {
     if (this.heartbeat && nowMs - this.heartbeatSendTimeMs >= MAX_HEARTBEAT_INTERVAL_MS) this.sendHeartbeat();
   }
@@ -102,6 +102,7 @@ export class Connection {
   close(): void {
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
     this.socket.close();
+    if (this.isOpen) this.path.resetConnection(this.transport.getNowMs());
     this.isOpen = false;
     this.heartbeat = null;
     this.healthySinceMs = Infinity;
@@ -120,6 +121,7 @@ export class Connection {
     const silenceMs = this.transport.getNowMs() - this.lastInputTimeMs;
     this.lastInputTimeMs += silenceMs;
     if ("block" in message) this.receivedBytes += message.block.media.length;
+    if (message.type === "rateProbeReply") this.receivedBytes += message.paddingBytes;
     this.hasAnnouncedBlock = message.type === "streamStart";
     if ("block" in message || message.type === "stallNotice") this.firstSubscription = "answered";
     if (message.type === "identity") this.address.index = message.gateway;
@@ -129,6 +131,9 @@ export class Connection {
     }
     if (message.type === "heartbeat" || this.receivedBytes - this.ackedBytes >= ACK_INTERVAL_BYTES)
       this.sendHeartbeat();
+    if (message.type === "streamMedia") this.path.countVideo(message.block.media.length);
+    if (message.type === "pathReport") this.path.handleReport(this.lastInputTimeMs, message);
+    if (message.type === "rateProbeReply") this.sendProbe(this.path.handleReply(this.lastInputTimeMs, message));
     this.listener.handleMessage(this, message, silenceMs);
   }
 }

@@ -7,6 +7,7 @@ import {
   type Transport,
 } from "./connection";
 import type { WireCause } from "./messages";
+import { PathMonitor } from "./path_monitor";
 
 /** Whatever is still in transit after this long is too old to show. */
 const SILENCE_TIMEOUT_MS = 3000;
@@ -22,22 +23,6 @@ const REDIAL_DELAY_MS = 1000;
 const FAILBACK_DELAY_MS = 3000;
 /** An overloaded gateway closes a connection at its first subscription, so each attempt delays the video. */
 const FOLLOW_BACKOFF_MS = 10_000;
-/** Media that still arrives, however late, usually means a slow line, on which a move interrupts the other tiles too. */
-const MIN_MEDIA_SILENCE_MS = 1000;
-/** Another gateway can then still deliver the video in time. */
-const DEAD_PATH_TIMEOUT_MS = 1000;
-/** A path that goes silent this soon after its dial loses video packets. After a longer time it was cut. */
-const LOSSY_PATH_UPTIME_MS = 3000;
-/** Only video shows whether a path has recovered, and each attempt can freeze it for 2 s. */
-const MIN_AVOIDANCE_MS = 30_000;
-const MAX_AVOIDANCE_MS = 480_000;
-const AVOIDANCE_FACTOR = 4;
-/** For this long after its own fault, a path is no alternative. That ends the attempts on a line that is slow as a whole. */
-const PATH_FAULT_MEMORY_MS = 120_000;
-/** A queue delays heartbeats unevenly only while it fills. */
-const QUEUE_MEMORY_MS = 10_000;
-/** A lost heartbeat looks the same, so a queue excuses a path only while it delivers media this often. */
-const MAX_FREEZE_MS = 4000;
 /** A camera that has left a gateway often returns to it. */
 const UNUSED_LINK_TIMEOUT_MS = 10_000;
 /** The active gateway and one standby. */
@@ -51,11 +36,14 @@ interface Link {
   useTimeMs: number;
   /** When the gateway last closed a connection on which it had answered. */
   failureTimeMs: number;
-  /** When a connection last was slow, or was closed for its path. */
-  pathFaultTimeMs: number;
-  avoidanceEndTimeMs: number;
-  avoidanceMs: number;
+  path: PathMonitor;
 }
+
+/** Whether the gateway of `other` can forward the video of that of `link`. */
+const canReplace = (other: Link, link: Link): boolean =>
+  other !== link &&
+  other.connection?.heartbeat?.isIsolated === false &&
+  !other.connection.heartbeat.unreachableGateways.includes(link.address.index);
 
 /** Keeps an active connection, a standby, and those to the gateways that decode the subscribed cameras. */
 export class GatewaySelector {
@@ -66,7 +54,6 @@ export class GatewaySelector {
   private lastActive: Connection | null = null;
   private readonly startTimeMs: number;
   private lastPollTimeMs: number;
-  private pauseEndTimeMs = -Infinity;
   /** When this page's long pause or a slow connection last ended a connection. */
   private slowFailureTimeMs = -Infinity;
 
@@ -82,9 +69,7 @@ export class GatewaySelector {
       dialTimeMs: -Infinity,
       useTimeMs: -Infinity,
       failureTimeMs: -Infinity,
-      pathFaultTimeMs: -Infinity,
-      avoidanceEndTimeMs: -Infinity,
-      avoidanceMs: 0,
+      path: new PathMonitor(),
     }));
     this.startTimeMs = this.lastPollTimeMs = transport.getNowMs();
   }
@@ -109,21 +94,15 @@ export class GatewaySelector {
     );
   }
 
-  /** Whether its gateway was avoided until lately. */
-  isRetry(nowMs: number, connection: Connection): boolean {
-    return this.links.some(
-      (link) => link.connection === connection && nowMs - link.avoidanceEndTimeMs < MIN_AVOIDANCE_MS,
-    );
-  }
-
   /** Whether another gateway answers, and says that it does or does not reach the gateway of `connection`. */
   isReported(nowMs: number, connection: Connection, state: "reachable" | "unreachable"): boolean {
     const { index } = connection.address;
-    return this.listConnections().some(
-      (other) =>
+    // On a slow line, a probe's reply holds up the heartbeats.
+    return this.links.some(
+      ({ connection: other, path }) =>
         other !== connection &&
-        other.isResponsive(nowMs) &&
-        other.heartbeat?.unreachableGateways.includes(index) === (state === "unreachable") &&
+        (other?.isResponsive(nowMs) === true || (state === "reachable" && path.isProbing)) &&
+        other?.heartbeat?.unreachableGateways.includes(index) === (state === "unreachable") &&
         index >= 0,
     );
   }
@@ -142,7 +121,7 @@ export class GatewaySelector {
     const isAllowed =
       nearest &&
       (nearest.connection === this.active ||
-        (nowMs - nearest.failureTimeMs >= FOLLOW_BACKOFF_MS && !this.isAvoided(nowMs, nearest.connection)));
+        (nowMs - nearest.failureTimeMs >= FOLLOW_BACKOFF_MS && !this.isAvoided(nearest)));
     const connection = isAllowed ? nearest.connection : null;
     const isReady =
       connection &&
@@ -174,7 +153,7 @@ export class GatewaySelector {
 
   /** Replaces all connections, and blames no gateway for that. */
   closeAfterOwnPause(nowMs: number): void {
-    this.pauseEndTimeMs = this.slowFailureTimeMs = nowMs;
+    this.slowFailureTimeMs = nowMs;
     this.close();
   }
 
@@ -201,7 +180,6 @@ export class GatewaySelector {
     const pauseMs = nowMs - this.lastPollTimeMs;
     this.lastPollTimeMs = nowMs;
     if (pauseMs < RESPONSE_TIMEOUT_MS) return;
-    this.pauseEndTimeMs = nowMs;
     if (pauseMs >= LONG_PAUSE_MS) this.slowFailureTimeMs = nowMs;
     for (const connection of this.listConnections()) {
       connection.lastInputTimeMs = Math.min(nowMs, connection.lastInputTimeMs + pauseMs);
@@ -221,91 +199,53 @@ export class GatewaySelector {
       }
       if (!link.connection?.isOpen && isNeeded && nowMs - link.dialTimeMs >= REDIAL_DELAY_MS) {
         link.dialTimeMs = nowMs;
-        link.connection = new Connection(link.address, this.transport, this.listener);
+        link.connection = new Connection(link.address, link.path, this.transport, this.listener);
       }
       const { connection } = link;
       connection?.sendDueHeartbeat(nowMs);
       const isHealthy = connection?.isResponsive(nowMs) && !connection.heartbeat?.isIsolated;
       if (connection) connection.healthySinceMs = isHealthy ? Math.min(connection.healthySinceMs, nowMs) : Infinity;
-      const isAvailable = isHealthy && !this.isAvoided(nowMs, connection);
-      // A path that was slow is no alternative, so a further gateway is dialed. The limit is for a line that is slow as a whole.
-      if (isAvailable && nowMs - link.pathFaultTimeMs < PATH_FAULT_MEMORY_MS && replacedCount < TARGET_LINK_COUNT)
-        ++replacedCount;
-      else if (isAvailable || nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS) ++usableCount;
+      const { path } = link;
+      if (isHealthy && path.recoveryRate !== null) connection?.sendProbe(path.startProbing(nowMs, path.recoveryRate));
+      // A further gateway is dialed for a doubtful path. The limit is for a line that is slow as a whole.
+      if (isHealthy && path.isDoubtful(nowMs) && replacedCount < TARGET_LINK_COUNT) ++replacedCount;
+      else if (isHealthy || nowMs - this.startTimeMs < RESPONSE_TIMEOUT_MS) ++usableCount;
     }
   }
 
-  /**
-   * Returns true if the link is slow or silent while another one could replace it. Unless it was cut, it is then avoided.
-   */
+  /** Probes the alternatives to a link that is slow or silent. Returns true if one replaces it. */
   private detectBadPath(nowMs: number, link: Link, isExpired: boolean): boolean {
-    const { connection } = link;
-    if (!connection?.heartbeat) return false;
-    const isFrozen = nowMs - connection.lastMediaTimeMs >= MAX_FREEZE_MS;
-    // A stall is reported only once.
-    const isStillDelayed = isFrozen && connection.delayTimeMs > connection.lastMediaTimeMs;
-    const isDelayed = (connection.hasNewDelay || isStillDelayed) && nowMs - this.pauseEndTimeMs >= SILENCE_TIMEOUT_MS;
-    connection.hasNewDelay = false;
-    if (isDelayed) connection.delayTimeMs = isFrozen ? -Infinity : nowMs;
-    const isDead = isExpired || (nowMs - connection.lastInputTimeMs >= DEAD_PATH_TIMEOUT_MS && !this.isLineSlow);
-    if ((!isDelayed && !isDead) || this.hasFailed(nowMs, connection)) return false;
-    const hasAlternative = this.links.some(
-      (other) =>
-        other !== link &&
-        other.connection?.isResponsive(nowMs) &&
-        // Otherwise it probably shares the bottleneck, and a move would freeze the picture for seconds.
-        (isExpired || isFrozen || nowMs - other.connection.queueTimeMs >= QUEUE_MEMORY_MS) &&
-        nowMs - other.connection.healthySinceMs >= FAILBACK_DELAY_MS &&
-        nowMs - other.pathFaultTimeMs >= PATH_FAULT_MEMORY_MS &&
-        !this.isAvoided(nowMs, other.connection),
-    );
-    // A path that was cut answers no redial until it works again, and the alternative may be slow.
-    const hasWorked = connection.lastInputTimeMs - link.dialTimeMs >= LOSSY_PATH_UPTIME_MS;
-    if (!isDelayed && hasWorked && !this.isRetry(nowMs, connection)) return hasAlternative;
-    // A delay during or just after a cut says nothing about the path's rate.
-    const isCut =
-      nowMs - connection.lastInputTimeMs >= MIN_MEDIA_SILENCE_MS ||
-      nowMs - connection.cutEndTimeMs < SILENCE_TIMEOUT_MS;
-    if (!hasAlternative && (!isDelayed || isCut)) return false;
-    link.pathFaultTimeMs = nowMs;
-    if (!hasAlternative) {
-      this.endAvoidance(nowMs);
-      return false;
+    const { connection, path } = link;
+    const isInUse = connection === this.active || nowMs - link.useTimeMs < RESPONSE_TIMEOUT_MS;
+    if (!isInUse || !connection?.heartbeat || this.hasFailed(nowMs, connection)) return false;
+    if (!path.isBad(nowMs, nowMs - connection.lastInputTimeMs)) return false;
+    for (const other of this.links) {
+      if (!canReplace(other, link) || !other.connection?.isResponsive(nowMs) || other.path.isSlow(nowMs)) continue;
+      // After a cut of the whole line, either connection may resume first.
+      if (nowMs - other.connection.healthySinceMs < RESPONSE_TIMEOUT_MS) continue;
+      if (!isExpired && !other.path.hasShownRate(nowMs, path.requiredRate)) {
+        other.connection.sendProbe(other.path.startProbing(nowMs, path.requiredRate));
+        continue;
+      }
+      for (const third of this.links) third.path.shareFault(nowMs, path.requiredRate);
+      if (!isExpired) other.path.recoveryRate = null;
+      if (path.isSlow(nowMs) || this.isLineSlow) this.slowFailureTimeMs = nowMs;
+      path.recordFault(nowMs);
+      return true;
     }
-    const minSilenceMs = this.isLineSlow ? SILENCE_TIMEOUT_MS : MIN_MEDIA_SILENCE_MS;
-    if (!isDead && nowMs - connection.lastMediaTimeMs < minSilenceMs) return false;
-    link.avoidanceMs = this.isRetry(nowMs, connection)
-      ? Math.min(AVOIDANCE_FACTOR * link.avoidanceMs, MAX_AVOIDANCE_MS)
-      : MIN_AVOIDANCE_MS;
-    link.avoidanceEndTimeMs = nowMs + link.avoidanceMs;
-    if (!isDead) this.slowFailureTimeMs = nowMs;
-    return true;
-  }
-
-  /** If the last alternative is slow too, the video may need all paths together. */
-  private endAvoidance(nowMs: number): void {
-    for (const link of this.links) link.avoidanceEndTimeMs = Math.min(link.avoidanceEndTimeMs, nowMs);
+    return false;
   }
 
   /** A bad path is better than none, so only while another gateway can forward the video. */
-  private isAvoided(nowMs: number, connection: Connection | null): boolean {
-    return (
-      connection !== null &&
-      this.links.some((link) => link.connection === connection && nowMs < link.avoidanceEndTimeMs) &&
-      this.listConnections().some(
-        (other) =>
-          other !== connection &&
-          other.heartbeat?.isIsolated === false &&
-          !other.heartbeat.unreachableGateways.includes(connection.address.index),
-      )
-    );
+  private isAvoided(link: Link): boolean {
+    return link.path.recoveryRate !== null && this.links.some((other) => canReplace(other, link));
   }
 
   private isExpired(nowMs: number, connection: Connection): boolean {
     const slowTimeoutMs = connection.isBlockInTransit ? TRANSIT_TIMEOUT_MS : SLOW_SILENCE_TIMEOUT_MS;
     const silenceTimeoutMs = this.isLineSlow ? slowTimeoutMs : SILENCE_TIMEOUT_MS;
     const timeoutMs = connection.heartbeat ? silenceTimeoutMs : CONNECT_TIMEOUT_MS;
-    const isSilent = nowMs - connection.lastInputTimeMs >= timeoutMs;
+    const isSilent = nowMs - connection.lastInputTimeMs >= Math.max(timeoutMs, connection.expectedSilenceMs);
     return isSilent || (connection !== this.active && this.hasFailed(nowMs, connection));
   }
 
@@ -319,15 +259,19 @@ export class GatewaySelector {
   private chooseReplacement(nowMs: number): Connection | undefined {
     const { active } = this;
     const connections = this.listConnections();
-    const candidates = connections.filter((connection) => connection.healthySinceMs < Infinity);
-    const healthy = candidates.find((connection) => !this.isAvoided(nowMs, connection)) ?? candidates[0];
+    const candidates = this.links.filter(({ connection }) => (connection?.healthySinceMs ?? Infinity) < Infinity);
+    const link =
+      candidates.find(({ path }) => !path.isDoubtful(nowMs)) ??
+      candidates.find((candidate) => !this.isAvoided(candidate)) ??
+      candidates[0];
+    const healthy = link?.connection ?? undefined;
     if (!active || this.hasFailed(nowMs, active)) {
       const best = healthy ?? connections.find((connection) => connection.isResponsive(nowMs));
       const isPreferred = best === this.links[0]?.connection;
       return isPreferred || nowMs - this.startTimeMs >= RESPONSE_TIMEOUT_MS ? best : undefined;
     }
-    if (!healthy) return;
-    const isEarlier = connections.indexOf(healthy) < connections.indexOf(active) && !this.isAvoided(nowMs, healthy);
+    if (!link || !healthy) return;
+    const isEarlier = connections.indexOf(healthy) < connections.indexOf(active) && !this.isAvoided(link);
     // On a slow line, a new connection would start a large message again.
     const isFailbackDue = isEarlier && !this.isLineSlow && nowMs - healthy.healthySinceMs >= FAILBACK_DELAY_MS;
     return active.heartbeat?.isIsolated || isFailbackDue ? healthy : undefined;

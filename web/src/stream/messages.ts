@@ -84,12 +84,27 @@ export type ClientMessage =
   | { type: "heartbeat"; sendTimeMs: number; receivedBytes: number }
   | Subscribe
   | { type: "unsubscribe"; camera: number }
+  | { type: "rateProbe"; sizeBytes: number }
   | { type: "archiveRequest"; request: number; query: ArchiveQuery };
 
 export interface GatewayHeartbeat {
   type: "heartbeat";
   isIsolated: boolean;
   unreachableGateways: number[];
+}
+
+export interface PathReport {
+  type: "pathReport";
+  sendTimeMs: number;
+  isSlow: boolean;
+  bytesPerSecond: number;
+  unackedBytes: number;
+}
+
+export interface RateProbeReply {
+  type: "rateProbeReply";
+  roundTripMs: number;
+  paddingBytes: number;
 }
 
 export interface StreamMedia {
@@ -118,6 +133,8 @@ export interface StreamStart {
 
 export type GatewayMessage =
   | GatewayHeartbeat
+  | PathReport
+  | RateProbeReply
   | { type: "identity"; gateway: number }
   | StreamMedia
   | StreamStart
@@ -216,6 +233,8 @@ export function encodeMessage(message: ClientMessage): ArrayBuffer {
     }
     case "unsubscribe":
       return new Writer(2).writeU32(message.camera).finish();
+    case "rateProbe":
+      return new Writer(18).writeU32(message.sizeBytes).finish();
     case "archiveRequest": {
       const { query } = message;
       const isTimeline = false;
@@ -319,6 +338,16 @@ function readMessage(reader: Reader): GatewayMessage | null {
         firstBlock: reader.readU64(),
         latestCaptureTimeMs: reader.readTime(),
       };
+    case 17:
+      return {
+        type: "pathReport",
+        sendTimeMs: reader.readTime(),
+        isSlow: reader.readBool(),
+        bytesPerSecond: reader.readU32(),
+        unackedBytes: reader.readU32(),
+      };
+    case 19:
+      return { type: "rateProbeReply", roundTripMs: reader.readTime(), paddingBytes: reader.body.length };
     default:
       return null;
   }

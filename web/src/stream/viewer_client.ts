@@ -6,7 +6,7 @@ import {
   RESPONSE_TIMEOUT_MS,
   type Transport,
 } from "./connection";
-import { LIVE_DEADLINE_MS, StreamCursor, type StreamEvent } from "./cursor";
+import { StreamCursor, type StreamEvent } from "./cursor";
 import { GatewaySelector } from "./gateway_selector";
 import {
   type ArchiveQuery,
@@ -27,10 +27,6 @@ const SLOW_CONNECTION_MEMORY_MS = 10_000;
 const LARGE_BODY_BYTES = 32 << 10;
 /** By then, a camera that has another route has usually left an isolated gateway. */
 const LAST_RESORT_DELAY_MS = 1000;
-/** A shorter silence does not make video late. */
-const MIN_CUT_MS = 1000;
-/** Heartbeats this far apart have waited in a queue. */
-const QUEUED_INPUT_INTERVAL_MS = 180;
 /** Tolerates the rounding of this computer's clock. */
 const MAX_CLOCK_ERROR_MS = 50;
 /** A clock that keeps losing time must not interrupt the video all the time. */
@@ -66,10 +62,6 @@ export interface Subscription {
   location: number | null;
   /** The least by which the capture times from `connection` are too late. */
   clockErrorMs: number;
-  /** A failover hides the cause of a stall, so a path that may be bad must deliver media or a notice by this time. */
-  resumeDeadlineMs: number;
-  /** The latest media arrived during a failover, so the blocks missing before it are the previous connection's. */
-  isResuming: boolean;
   /** Of the first StallNotice since the latest media. */
   stallTimeMs: number;
   /** `location` was named during a long stall, so it may be the camera's only route even if it is isolated. */
@@ -135,8 +127,6 @@ export class ViewerClient implements ConnectionListener {
         connection: null,
         location: keepsGateway ? previousGateway : null,
         clockErrorMs: 0,
-        resumeDeadlineMs: Infinity,
-        isResuming: false,
         stallTimeMs: Infinity,
         acceptsIsolated: keepsGateway && !!previous?.acceptsIsolated,
       },
@@ -201,9 +191,7 @@ export class ViewerClient implements ConnectionListener {
     const nowMs = this.transport.getNowMs();
     const isLarge = "block" in message && message.block.media.length >= LARGE_BODY_BYTES;
     if (isLarge && silenceMs >= RESPONSE_TIMEOUT_MS) this.slowConnectionTimeMs = nowMs;
-    if (!isLarge && silenceMs >= MIN_CUT_MS) connection.cutEndTimeMs = nowMs;
-    if ("block" in message) connection.lastMediaTimeMs = nowMs;
-    else if (silenceMs >= QUEUED_INPUT_INTERVAL_MS) connection.queueTimeMs = nowMs;
+    connection.expectedSilenceMs = isLarge ? 2 * silenceMs : 0;
     if ("block" in message && silenceMs >= RESPONSE_TIMEOUT_MS) this.delayTimeMs = nowMs;
     // Timers are throttled in a hidden tab, but messages are not.
     if (message.type === "heartbeat") this.poll();
@@ -218,7 +206,6 @@ export class ViewerClient implements ConnectionListener {
   ): void {
     const subscription = this.subscriptions.get("block" in message ? message.block.camera : message.camera);
     if (subscription?.id !== message.subscription || subscription.connection !== connection) return;
-    if (message.type === "stallNotice" || "block" in message) subscription.resumeDeadlineMs = Infinity;
     if ("block" in message) subscription.stallTimeMs = Infinity;
     if (message.type === "stallNotice") {
       subscription.stallTimeMs = Math.min(subscription.stallTimeMs, nowMs);
@@ -235,16 +222,12 @@ export class ViewerClient implements ConnectionListener {
       }
       this.routeSubscription(nowMs, subscription);
     } else if (listStreams(subscription.options).includes(message.stream)) {
-      if (message.gapCause === "slow_connection") {
-        this.slowConnectionTimeMs = nowMs;
-        connection.hasNewDelay = true;
-      }
+      if (message.gapCause === "slow_connection") this.slowConnectionTimeMs = nowMs;
       if (!this.checkCaptureTime(nowMs, subscription, message)) return;
       const { block, earliestCaptureTimeMs } = message;
       if (message.isComplete && message.stream === "main")
         this.latestDates.set(block.camera, { utcMs: block.captureUtcMs, timeMs: earliestCaptureTimeMs });
       const cursor = subscription.cursors[message.stream];
-      subscription.isResuming = cursor.failoverCause !== null;
       cursor.acceptMedia(nowMs, message);
       // Later blocks are late because of this connection.
       if (message.gapCause === "slow_connection") cursor.failoverCause &&= "slow_connection";
@@ -282,14 +265,7 @@ export class ViewerClient implements ConnectionListener {
 
   private reportEvents(subscription: Subscription): void {
     for (const stream of STREAM_KINDS) {
-      const { connection, cursors, options } = subscription;
-      for (const event of cursors[stream].takeEvents()) {
-        const isGap =
-          (event.type === "missing" && !subscription.isResuming) ||
-          (event.type === "stall" && stream === getPrimaryStream(options));
-        // Until video resumes after a failover, gaps are those of the previous connection.
-        if (isGap && event.cause === "slow_connection" && connection && !cursors[stream].failoverCause)
-          connection.hasNewDelay = true;
+      for (const event of subscription.cursors[stream].takeEvents()) {
         // A listener may unsubscribe in any call.
         if (this.subscriptions.get(subscription.camera) === subscription) subscription.handleEvent(event, stream);
       }
@@ -313,11 +289,6 @@ export class ViewerClient implements ConnectionListener {
     current?.send({ type: "unsubscribe", camera });
     subscription.connection = connection;
     subscription.clockErrorMs = 0;
-    const expectsMedia = options.hasMainStream && !options.isKeyframesOnly;
-    const mayBeBadPath =
-      hasFailed &&
-      (this.selector.isRetry(nowMs, connection) || this.selector.getFailureCause(nowMs) === "slow_connection");
-    subscription.resumeDeadlineMs = mayBeBadPath && expectsMedia ? nowMs + LIVE_DEADLINE_MS : Infinity;
     if (hasFailed) cursors.main.failoverCause = cursors.substream.failoverCause = this.selector.getFailureCause(nowMs);
     // No later block ends a still's stall, but the new gateway repeats one that still applies.
     if (hasFailed && options.isKeyframesOnly) cursors.main.stallCause = null;
@@ -333,11 +304,12 @@ export class ViewerClient implements ConnectionListener {
   /** Covers the stalls that no gateway reports. */
   private reportStalls(nowMs: number, subscription: Subscription): void {
     const { connection, options, cursors } = subscription;
-    if (connection && nowMs >= subscription.resumeDeadlineMs) connection.hasNewDelay = true;
     if (!options.isKeyframesOnly) {
       const isSilent = this.selector.getSilenceMs(nowMs, connection) >= NO_GATEWAY_TIMEOUT_MS;
       const isSlow = (open: Connection): boolean =>
-        this.selector.isLineSlow || this.selector.isReported(nowMs, open, "reachable");
+        this.selector.isLineSlow ||
+        nowMs - open.lastInputTimeMs < open.expectedSilenceMs ||
+        this.selector.isReported(nowMs, open, "reachable");
       const hasFailed = !connection?.isOpen || (isSilent && !isSlow(connection));
       const failureCause = this.selector.getFailureCause(nowMs);
       if (isSilent && hasFailed) cursors[getPrimaryStream(options)].setStalled(failureCause);

@@ -6,6 +6,8 @@ import type { Surface } from "../../src/video/surface";
 /** Beyond 2^53, like real block IDs. */
 export const FIRST_ID = 400_000_000_000_000_001n;
 export const BLOCK_MS = 200;
+/** Bytes per second. */
+const SLOW_RATE = 40_000;
 const SPS = [0, 0, 0, 1, 0x67, 0x64, 0x00, 0x1f];
 
 export function encodeInteger(value: number | bigint | boolean, byteCount: number) {
@@ -95,8 +97,13 @@ export class FakeSocket implements Socket {
   readonly sent: Buffer[] = [];
   isClosed = false;
 
+  /** The RateProbe that has no reply yet. */
+  probe: { sizeBytes: number; ageMs: number } | null = null;
+
   send(frame: unknown) {
-    this.sent.push(Buffer.from(frame as ArrayBuffer).subarray(4));
+    const header = Buffer.from(frame as ArrayBuffer).subarray(4);
+    this.sent.push(header);
+    if (header[1] === 18) this.probe = { sizeBytes: header.readUInt32LE(2), ageMs: 0 };
   }
 
   close() {
@@ -182,12 +189,17 @@ export class FakeNetwork {
   /** While set, decoders accept no frames. */
   isDecoderBusy = false;
   readonly decodedTimes: number[] = [];
+  private readonly slowSockets = new Set<FakeSocket>();
 
   constructor(gatewayCount = 2) {
     this.gateways = Array.from({ length: gatewayCount }, () => ({
       socket: new FakeSocket(),
       isUp: true,
       isIsolated: false,
+      /** These three are as in tests/client/failover_vectors.json. */
+      isSlow: false,
+      isLate: false,
+      isRefusing: false,
       unreachable: [] as number[],
     }));
     const addresses = this.gateways.map((_, index) => ({ origin: String(index), index }));
@@ -213,9 +225,23 @@ export class FakeNetwork {
   }
 
   private sendHeartbeats() {
-    for (const { socket, isUp, isIsolated, unreachable } of this.gateways) {
+    for (const { socket, isUp, isIsolated, isSlow, isLate, isRefusing, unreachable } of this.gateways) {
+      if (!isUp) continue;
+      const { probe } = socket;
+      if (probe) probe.ageMs += 50;
+      if (probe && (!isSlow || (probe.ageMs * SLOW_RATE) / 1000 >= probe.sizeBytes)) {
+        socket.probe = null;
+        socket.receive(encodeFrame([1, 19, ...encodeTime(0)], Array(isRefusing ? 0 : probe.sizeBytes).fill(0)));
+      }
+      const isInUse = this.client.selector.active !== null && socket === this.socket;
+      const report = [encodeTime(this.nowMs - (isLate && isInUse ? 1000 : 0)), Number(isSlow && isInUse && !isLate)];
+      if (isSlow || this.slowSockets.has(socket))
+        socket.receive(
+          encodeFrame([1, 17, ...report.flat(), ...[SLOW_RATE, SLOW_RATE].flatMap((value) => encodeInteger(value, 4))]),
+        );
+      if (isSlow) this.slowSockets.add(socket);
       const list = [unreachable.length, ...unreachable].flatMap((value) => encodeInteger(value, 4));
-      if (isUp) socket.receive(encodeFrame([1, 4, Number(isIsolated), ...list]));
+      socket.receive(encodeFrame([1, 4, Number(isIsolated), ...list]));
     }
   }
 

@@ -3,7 +3,6 @@ import { it } from "node:test";
 import { getNowMs } from "../../src/stream/clock";
 import { NO_OPTIONS, WIRE_CAUSES } from "../../src/stream/messages";
 import { BLOCK_MS, encodeFrame, encodeInteger, FakeNetwork, FIRST_ID } from "../support/fake_gateway";
-import { expectKnownBug } from "../support/known_bug";
 
 function startStream(gatewayCount = 2) {
   const network = new FakeNetwork(gatewayCount);
@@ -34,10 +33,10 @@ it("resumes at the cursor, without duplicates, when the connection closes", () =
   assert.deepEqual(received, [0n, 1n, 2n]);
 });
 
-it("leaves a silent gateway after 300 ms if the standby confirms, and otherwise once the standby has worked for 3 s", () => {
+it("leaves a silent gateway after 300 ms if the standby confirms, and otherwise after 1 s and a probe", () => {
   for (const [unreachable, timeoutMs] of [
     [[0], 300],
-    [[], 2500],
+    [[], 1100],
   ] as const) {
     const { network, first, second, getActiveIndex } = startStream();
     first.isUp = false;
@@ -61,52 +60,38 @@ function listActiveIndices(network: FakeNetwork, endTimeMs: number, stalledIndic
   return indices;
 }
 
-it("avoids a gateway whose path carries only heartbeats, and retries it ever more rarely", () => {
-  const { network } = startStream();
-  assert.deepEqual(listActiveIndices(network, 5000, []), [0]);
-  assert.deepEqual(listActiveIndices(network, 7500, [0]), [0, 1]);
-  assert.deepEqual(listActiveIndices(network, 35_000, [0]), [1]);
-  assert.deepEqual(listActiveIndices(network, 150_000, [0]), [1, 0, 1]);
-  assert.deepEqual(listActiveIndices(network, 170_000, []), [1, 0]);
-});
-
-it("does not blame the next gateway for the blocks that a bad path has lost", () => {
-  const { network } = startStream();
-  listActiveIndices(network, 5000, []);
-  assert.deepEqual(listActiveIndices(network, 45_000, [0]), [0, 1, 0, 1]);
-});
-
 it("keeps its connections on a line that is slow as a whole", () => {
-  const { network } = startStream();
+  const { network, first, second } = startStream();
   listActiveIndices(network, 5000, []);
+  first.isSlow = second.isSlow = true;
   assert.deepEqual(listActiveIndices(network, 100_000, [], WIRE_CAUSES.indexOf("slow_connection")), [0]);
 });
 
 it("leaves a path that delivers media, but too slowly, for a healthy one", () => {
-  const { network, getActiveIndex } = startStream();
+  const { network, first } = startStream();
   assert.deepEqual(listActiveIndices(network, 5000, []), [0]);
-  network.runUntil(20_000, () => {
-    const gapCause = getActiveIndex() === 0 ? WIRE_CAUSES.indexOf("slow_connection") : 0;
-    if (network.nowMs % BLOCK_MS === 0) network.socket.sendBlock(network.nowMs / BLOCK_MS - 1, { gapCause });
-  });
+  first.isSlow = true;
+  assert.deepEqual(listActiveIndices(network, 20_000, []), [0, 1]);
   assert.equal(network.client.state, "connected");
-  expectKnownBug(277, getActiveIndex() === 1);
 });
 
-it("follows a camera back to an avoided gateway if the other path is slow too", () => {
+it("follows a camera back to its gateway only once that path has healed", () => {
   const { network, first } = startStream();
   listActiveIndices(network, 5000, []);
+  first.isSlow = true;
   assert.deepEqual(listActiveIndices(network, 7500, [0]), [0, 1]);
   network.socket.sendLocation(0);
   listActiveIndices(network, 10_000, []);
   assert.equal(first.socket.listSubscriptions().length, 0);
-  listActiveIndices(network, 10_500, [], WIRE_CAUSES.indexOf("slow_connection"));
+  first.isSlow = false;
+  listActiveIndices(network, 21_000, []);
   assert.equal(first.socket.listSubscriptions().length, 1);
 });
 
 it("stays away from a bad path after one cut of the good one", () => {
-  const { network, second } = startStream();
+  const { network, first, second } = startStream();
   listActiveIndices(network, 5000, []);
+  first.isSlow = true;
   assert.deepEqual(listActiveIndices(network, 15_000, [0]), [0, 1]);
   second.isUp = false;
   listActiveIndices(network, 17_200, [0, 1]);
@@ -115,27 +100,17 @@ it("stays away from a bad path after one cut of the good one", () => {
   assert.deepEqual(listActiveIndices(network, 30_000, [0]), [1]);
 });
 
-it("keeps its gateway for 4 s if the other's heartbeats wait in a queue too", () => {
-  const { network } = startStream();
+it("does not take the silence of a probed standby for a failover", () => {
+  const network = new FakeNetwork();
+  const causes = new Set<string>();
+  network.client.subscribe(7, { ...NO_OPTIONS, hasMainStream: true }, (event) => {
+    if (event.type === "stall") causes.add(event.cause);
+  });
   listActiveIndices(network, 5000, []);
-  network.nowMs += 200;
-  assert.deepEqual(listActiveIndices(network, 8900, [0]), [0]);
-  assert.deepEqual(listActiveIndices(network, 9200, [0]), [0, 1]);
-});
-
-it("keeps its gateway while a slow line delivers a block every 2 s", () => {
-  const { network } = startStream();
-  listActiveIndices(network, 5000, []);
-  while (network.nowMs < 30_000) {
-    listActiveIndices(network, network.nowMs + 200, [], WIRE_CAUSES.indexOf("slow_connection"));
-    assert.deepEqual(listActiveIndices(network, network.nowMs + 2000, [0]), [0]);
-  }
-});
-
-it("reaches a third gateway while two paths are bad, and returns to it after a retry", () => {
-  const { network } = startStream(3);
-  listActiveIndices(network, 5000, []);
-  for (const endTimeMs of [25_000, 80_000]) assert.equal(listActiveIndices(network, endTimeMs, [0, 1]).at(-1), 2);
+  const [first, second] = network.gateways;
+  first!.isUp = false;
+  network.runUntil(7500, () => (second!.isUp = second!.socket.probe === null));
+  assert.deepEqual([...causes], ["slow_connection"]);
 });
 
 it("follows a stalled camera to an isolated gateway, and back", () => {
@@ -252,6 +227,21 @@ it("does not take a slow line for a missing gateway", () => {
   assert.deepEqual([...states, socket.isClosed], ["connected", "slow", false]);
   network.runUntil(network.nowMs + 10_000);
   assert.equal(network.client.state, "disconnected");
+});
+
+it("waits for a second keyframe as long as the first one took", () => {
+  const network = new FakeNetwork();
+  const causes = new Set<string>();
+  network.client.subscribe(7, { ...NO_OPTIONS, hasMainStream: true }, (event) => {
+    if (event.type === "stall") causes.add(event.cause);
+  });
+  const { socket } = network;
+  for (const gateway of network.gateways) gateway.isUp = false;
+  for (const index of [0, 10]) {
+    network.runUntil(network.nowMs + 12_000);
+    socket.sendBlock(index, { paddingBytes: 100_000 });
+  }
+  assert.deepEqual([...causes, socket.isClosed], ["slow_connection", false]);
 });
 
 it("repeats an archive request at the next gateway", () => {

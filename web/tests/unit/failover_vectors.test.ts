@@ -10,7 +10,9 @@ interface Step {
   silent?: number[];
   unreachable?: number[];
   isolated?: number[];
-  delayed?: number[];
+  slow?: number[];
+  late?: number[];
+  refusing?: number[];
 }
 
 const { cases } = JSON.parse(
@@ -22,6 +24,9 @@ function runStep(network: FakeNetwork, step: Step): number[] {
   for (const [index, gateway] of network.gateways.entries()) {
     gateway.isUp = !step.silent?.includes(index);
     gateway.isIsolated = step.isolated?.includes(index) ?? false;
+    gateway.isSlow = step.slow?.includes(index) ?? false;
+    gateway.isLate = step.late?.includes(index) ?? false;
+    gateway.isRefusing = step.refusing?.includes(index) ?? false;
     gateway.unreachable = step.unreachable ?? [];
   }
   const { selector } = network.client;
@@ -30,9 +35,6 @@ function runStep(network: FakeNetwork, step: Step): number[] {
     if (!selector.active) return;
     const { index } = selector.active.address;
     if (index !== indices.at(-1)) indices.push(index);
-    if (step.silent?.includes(index)) return;
-    if (step.delayed?.includes(index)) selector.active.hasNewDelay = true;
-    else selector.active.lastMediaTimeMs = network.nowMs;
   });
   return indices;
 }
