@@ -46,3 +46,67 @@ indirect probes all add wake-ups. On 14 cores only 11.5 were busy, so the contro
 Two later attempts gained nothing, in one run each on 14 cores of an EPYC guest that showed 25% steal time under load.
 Unchanged, 0.35 was viewable. Shedding between 200 and 600 ms of CPU delay gave 0.26, staggered resumption 0.23, and both
 0.31. With all 32 cores of that guest, `gateway_failure` was 0.58 and 0.73 viewable, with no violation.
+
+## A late wake-up is no shortage
+
+### Problem
+
+After the mesh's redesign, the valley was 0.49 to 0.82 viewable on 20 cores, where 0.5.0 had reached 0.98. It also lost video on
+[real machines](real-machines.md) that were half idle. The guess was `WakeupThrottle`. It was only the smaller of two causes.
+
+### Method
+
+`up` ran parts of the valley on 4 reserved cores of a busy 32-core EPYC guest, for 6 to 12 s, once per row. A fifth
+(`bench/relay/fifth_valley.toml`) loads them as the valley loads 20 cores. Their speed varied by a fifth with the guest's other
+load, so only large differences count. Some runs had a drain of 0.5 s, which lowers the viewable ratio of slow runs.
+
+For steal time, a temporary change stalled each relay and camera of a sixteenth of the valley in half of all 4 ms slots, in eight
+groups. A wake-up then waits 3 ms on average, and CPU time is plentiful. `slow_cpu` with `frame_us = 0` has a similar effect
+in `simulate`, where `LateWakeups` tests it.
+
+### What multiplied the wait
+
+| viewable; frame p50, ms | steal time | 20 cores' load |
+| --- | --- | --- |
+| Unchanged | 0.21; 1,019 | 0.75; 540 |
+| Without the throttle | 0.85; 514 | 0.32; 199 |
+| The rest are without the throttle for steal time, and with it for the load | | |
+| Link timeouts ignore the CPU delay | 0.98; 309 | 0.97; 444 |
+| Bursts ignore it too | 0.98; 299 | 0.97; 289 |
+| The CPU delay is always 0 | 0.99; 250 | 0.998; 307 |
+| The same, on 15 cores' load | | 0.20; 1,031 |
+| **Only waits over 16 ms count**, on 15 cores' load, with the timeouts' change | | 0.68; 703 (unchanged: 0.09) |
+
+The CPU delay summed every wait over 4 ms along the route. A link's timeout was at least four times that sum, for 3 s after its
+peak. So a few milliseconds per hop made each loss cost over 100 ms. The throttle's sleeps counted as waits, and closed the loop.
+
+A real shortage still needs the signal, as the last two rows show. It now starts at 16 ms in one node, and link timeouts
+do not use it. A plain offset of 16 ms cost `LongFreeze.WhenRelaysAreVeryShortOfCpuTime` its margin, so the delay rises to its
+earlier value at 20 ms.
+
+### The throttle
+
+It is needed at saturation: without it and with no CPU delay, the 20 cores' load was 0.88 viewable instead of 0.998. But it took
+the mean lateness, so it answered steal time and bursts with four times as much sleep.
+
+| option | result |
+| --- | --- |
+| **The lower tercile of the lateness** | No sleep under steal time. An eighth of the valley at 85% load: p50 121 ms, against 153 with the mean and 114 without any throttle |
+| The lowest quintile, with twice the gain | 180 ms there, and 0.75 viewable at saturation |
+| **At most 8 ms of sleep**, not 16 | 0.99 viewable at saturation, against 0.65 to 0.92 |
+| No sleep for the route's CPU delay | 0.20 viewable on 15 cores' load, though with the old timeouts. It stays |
+
+### What raised the p99 between 0.5.0 and 0.8.0
+
+Commit 7102e36 introduced the floor on link timeouts, and stopped speculative resends from 7 ms of CPU delay. With spare CPU time, the
+two versions are alike (p99 237 and 255 ms, against 263 and 275). On 20 cores' load, in two alternating runs each:
+
+| version | viewable | frame p99, ms | frames forwarded, thousands per second |
+| --- | --- | --- | --- |
+| 0.5.0 (9fc46da) | 0.998, 1 | 707, 867 | 161, 160 |
+| 0.8.0 | 0.94, 0.94 | 1,257, 1,134 | 218, 215 |
+| Without tail repair | 0.83, 0.89 | 1,413, 1,309 | 158, 164 |
+| Also without that commit's response to the CPU delay | 1, 0.996 | 1,069, 986 | 155, 156 |
+
+Tail repair hid some of the long timeouts with a third more frames, which is why turning it off gained nothing. The remaining 200 ms
+of p99 were not traced, since the link layer has been replaced.

@@ -8,3 +8,26 @@ One host cannot answer these, because its 32 cores are full with the valley alon
    there, and decoded to saved took 1.2 to 1.7 s at p99. The targets are 0.99 and 100 ms, in three runs of three.
 2. Does the archive lose a saved block when hosts really lose their unsynced writes, with capped disks?
 3. Once the valley holds: does `state` run at full size, and without a violation when a gateway's host and an archive host lose power?
+
+## The valley, first series
+
+Commit cb9096e on 20 shared guests with 140 cores: a coordinator, two radio gateways, two viewer gateways, three archive nodes, four
+hosts of viewers and eight of relays and cameras. Their network is a tunnel that uses their cores, and their processors differ by up to a factor of 2.
+Each run measured 40 s, and the last 60 s. No run had a violation.
+
+| seed | viewable; worst 1% | frame p50; p99, ms | decoded to saved p99, ms | highest steal time of a relay host; of a gateway's |
+| --- | --- | --- | --- | --- |
+| 8101 | 0.965; **0.71** | 148; 1,047 | 75 | 24%; 27% |
+| 8102 | 0.974; **0.81** | 179; 1,070 | **461** | 30%; 49% |
+| 8103 | 0.944; **0.66** | 188; 1,163 | **160** | 36%; 22% |
+| 8104: a radio gateway's host and an archive host lose power for 15 s | 0.892; **0.69** | 189; 1,325 | **348** | |
+
+Steal time comes in episodes of 5 to 30 s, on one host at a time. Second by second, the losses follow it:
+
+| cause | evidence |
+| --- | --- |
+| **A relay host with over about 35% steal time.** A host holds whole routes, so every hop waits. The mesh [multiplied those waits](cpu-shortage.md#a-late-wake-up-is-no-shortage) and shed. | Of 3,222 undelivered blocks in the first three runs, 2,087 were shed, 356 overtaken, 202 never decoded and 128 late. In 8103, shedding on one gateway's side rose from 0 to 113 blocks a second within 2 s of a rise of one host's steal time from 17 to 45%. |
+| **A radio gateway's host with 55 to 66%.** Saving lagged, so it limited its viewers, which were the viewer gateways. | 8102 lost 374 blocks after decoding, and its gateways skipped 371. One logged the limit. |
+| **Saving** crosses a gateway's host and two archive hosts. | In 8103 its p99 per second was 22 to 74 ms on the side of a quiet gateway with quiet archive hosts, and 92 to 295 ms while the gateway's host had over 50% steal time. |
+
+Viewers' hosts had up to 70% steal time without any loss. No kernel dropped a packet.

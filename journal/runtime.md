@@ -172,6 +172,55 @@ So the cost is the context switch itself, and none was kept. Removing the wake-u
 arm in the receiver, which no real radio has. A second socket for acks that show no loss would remove about a tenth of the
 wake-ups, the cheapest ones, and was not built.
 
+## Fifth round: the tick, and what a deployed relay does
+
+**The limit.** The valley forwards about 930,000 frames a second. At 5 µs for a warm UDP forwarder, that is 4.6 cores. A fit of two loads
+gives 5.5 µs per frame here, and 33 µs per wake-up, of which the valley has 340,000 a second. So frames are near their limit, and
+wake-ups are two thirds of the time. Eight cores need about 90,000 wake-ups a second: one for each camera frame and hop, and none for acks or losses.
+
+| a relay's wake-ups, in an eighth of the valley | share |
+| --- | --- |
+| Frames arrived, and it sent something | 58% |
+| Frames arrived, and it sent nothing: mostly acks | 16% |
+| The emulator's datagram came before its frame's arrival time | 19% |
+| A deadline alone | 5% |
+| Nothing | 2% |
+
+A busy relay executes 30,000 instructions per wake-up, and no function has over 8% of them. The time is not in those either:
+
+| change, by itself | relay CPU | method |
+| --- | --- | --- |
+| Link-time optimization | 0 | Mixed, with one program file per variant |
+| With profile-guided optimization | -5% | The same. Not kept: it needs a training run in every build |
+| The whole heap already in the cache | -8 of 39 µs | Drawn per wake-up. This bounds what prefetching and a compact layout can gain |
+| The code's page tables already in the cache | 0 | The same |
+| A scheduler slice of 0.1 ms; a random phase of the tick per node | +9%; +11%, and slower | One run each at 85% load |
+| No ack copies with data | 6% fewer wake-ups, p50 +10 ms | One run |
+
+A first mixed comparison was biased, because two variants shared a program file and hence its cache lines.
+
+**The tick follows the host.** A 1 ms tick cut the p50 from 95 to 79 ms at half load, for a fifth more CPU time. On a full 32-core host it
+raised the p50 from 171 to 385 ms, and finer grids were worse (before [the fix](cpu-shortage.md#a-late-wake-up-is-no-shortage) of the CPU delay). So a node takes 1 ms while its mean lateness is under 0.5 ms, as on a
+relay with a processor of its own, and otherwise 2 ms. At a quarter load that gave 87 ms against 100, and at 85% load no difference.
+
+**Polling follows the traffic.** The loop used to sleep for a tick after any input, which on a real radio mostly finds nothing. It now does so
+only while most input follows within that time. The emulator hides this, so a thread sent Poisson arrivals of four frames, each followed by an
+ack, to the loop over loopback for 3 s:
+
+| aggregates per second | wake-ups per second, before; after | mean wait of a frame in ms, before; after |
+| --- | --- | --- |
+| 30, each as one packet | 98; 56 | 0.05; 0.03 |
+| 130 | 418; 307 | 0.37; 0.04 |
+| 450 | 555; **1,090** | 0.91; 0.26 |
+| 30, with frames 0.17 ms apart | 135; **148** | 0.47; 0.20 |
+| 130 | 436; **592** | 0.77; 0.35 |
+| 450 | 534; **1,039** | 1.01; 0.49 |
+
+The increases are the 1 ms tick's. `tick_ms = 2` avoids them.
+
+**An RTSP frame wakes the camera.** The source used to be read every 10 ms, which no synthetic camera shows. Over one lossless hop, a frame's
+p50 fell from 10 and 11 ms to 5, and its p99 from 18 and 21 ms to 9 and 8, in two alternating runs each.
+
 ## Across real machines
 
 `up` had run several hosts only on loopback. On real ones, the valley without any fault collapsed. In the order found:
