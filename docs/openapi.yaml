@@ -968,6 +968,44 @@ paths:
               schema: {type: object, properties: {node: {$ref: "#/components/schemas/Node"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/nodes/{id}/reboot-camera:
+    parameters: [{name: id, in: path, required: true, description: "A site id, or a name such as camera:3", schema: {type: string}}]
+    post:
+      operationId: rebootCamera
+      summary: Reboot a camera node's IP camera, within 80 s (operator role)
+      responses:
+        "200":
+          description: The camera has confirmed.
+          content:
+            application/json:
+              schema: {type: object, properties: {node: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/nodes/{id}/tunnel:
+    parameters: [{name: id, in: path, required: true, description: "A site id, or a name such as camera:3", schema: {type: string}}]
+    post:
+      operationId: exchangeTunnelChunks
+      summary: Exchange bytes with the web server of a camera node's IP camera, at most once in 0.8 s (operator role)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                session: {type: integer, description: Random.}
+                sequence: {type: integer, description: "Counts from 0, which replaces the node's tunnel."}
+                https: {type: boolean}
+                chunks: {$ref: "#/components/schemas/TunnelChunks"}
+            example: {session: 4711, sequence: 0, https: false, chunks: [{connection: 1, data: "474554", end: false}]}
+      responses:
+        "200":
+          description: After a reset, close all connections, and start again at sequence 0.
+          content:
+            application/json:
+              schema: {type: object, properties: {reset: {type: boolean}, chunks: {$ref: "#/components/schemas/TunnelChunks"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/nodes:
     get:
       operationId: listNodes
@@ -1373,6 +1411,14 @@ components:
         watched: {type: boolean, description: Has a viewer on any gateway or is pinned.}
         pinned: {type: boolean}
         steering: {$ref: "#/components/schemas/Steering"}
+    TunnelChunks:
+      type: array
+      items:
+        type: object
+        properties:
+          connection: {type: integer, description: A higher one than before opens a connection.}
+          data: {type: string, description: Hexadecimal.}
+          end: {type: boolean}
     Rollout:
       type: object
       properties:

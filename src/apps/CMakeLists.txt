@@ -4,7 +4,7 @@ add_executable(ridgeline ridgeline_main.cpp age_monitor.cpp demo_detector.cpp pl
 target_compile_definitions(ridgeline PRIVATE RIDGELINE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ridgeline PRIVATE ridgeline_testbed_simulator ridgeline_testbed_up ridgeline_planning
                                         ridgeline_gateway_http ridgeline_client ridgeline_client_websocket
-                                        ridgeline_media_ffmpeg ridgeline_steering_panorama CLI11::CLI11)
+                                        ridgeline_media_ffmpeg ridgeline_management_tunnel ridgeline_steering_panorama CLI11::CLI11)
 # Speeds up `simulate`; see journal/simulator.md. AddressSanitizer needs its own allocator.
 if(NOT RIDGELINE_SANITIZE)
   find_package(mimalloc REQUIRED)

@@ -1,1 +1,2 @@
 ridgeline_add_library(management ridgeline_wire)
+ridgeline_add_subdirectories(.)

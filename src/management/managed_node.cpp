@@ -16,6 +16,18 @@ OperationResponse run_request(ManagedNode& node, MonotonicTime now, const SyncRe
   return node.sync_state(now, request);
 }
 
+constexpr const char* kNoCameraError = "the node has no IP camera: neither an RTSP source nor an onvif_url";
+
+OperationResponse run_request(ManagedNode& node, MonotonicTime /*now*/, const RebootCameraRequest& request) {
+  IpCamera* const camera = node.find_ip_camera();
+  return camera != nullptr ? camera->reboot_camera(request) : OperationError{kNoCameraError};
+}
+
+OperationResponse run_request(ManagedNode& node, MonotonicTime /*now*/, const TunnelRequest& request) {
+  IpCamera* const camera = node.find_ip_camera();
+  return camera != nullptr ? camera->exchange_chunks(request) : OperationError{kNoCameraError};
+}
+
 }  // namespace
 
 Bytes run_operation(ManagedNode& node, MonotonicTime now, ByteView request) {

@@ -4,6 +4,15 @@
 
 namespace ridgeline {
 
+// The camera behind a camera node. Neither method blocks.
+class IpCamera {
+ public:
+  virtual ~IpCamera() = default;
+
+  virtual OperationResponse reboot_camera(const RebootCameraRequest& request) = 0;
+  virtual OperationResponse exchange_chunks(const TunnelRequest& request) = 0;
+};
+
 // What the operations act on. A process implements it.
 class ManagedNode {
  public:
@@ -13,6 +22,7 @@ class ManagedNode {
   // The node restarts after its next poll, unless this returns an error.
   virtual std::optional<OperationError> request_restart(const RestartRequest& request) = 0;
   virtual OperationResponse sync_state(MonotonicTime now, const SyncRequest& request) = 0;
+  [[nodiscard]] virtual IpCamera* find_ip_camera() const { return nullptr; }
 };
 
 // Runs an encoded OperationRequest, and returns the encoded OperationResponse.

@@ -43,7 +43,29 @@ struct SyncRequest {
   std::uint64_t reverted_release_serial = 0;
 };
 
-using OperationRequest = std::variant<ReadLogRequest, RestartRequest, SyncRequest>;
+// The IP camera's answer takes time, so further requests ask for it.
+struct RebootCameraRequest {
+  bool starts_reboot = false;
+};
+
+// The next bytes of one TCP connection, in one direction.
+struct TunnelChunk {
+  // The operator's end numbers its connections from 1.
+  std::uint32_t connection = 0;
+  Bytes data;
+  bool is_end = false;
+};
+
+// A node has one tunnel, which leads to its IP camera's web server.
+struct TunnelRequest {
+  std::uint64_t session = 0;
+  // Counts the session's requests. 0 replaces the node's tunnel.
+  std::uint64_t sequence = 0;
+  bool uses_https = false;
+  std::vector<TunnelChunk> chunks;
+};
+
+using OperationRequest = std::variant<ReadLogRequest, RestartRequest, SyncRequest, RebootCameraRequest, TunnelRequest>;
 
 // The operation had no effect.
 struct OperationError {
@@ -91,7 +113,18 @@ struct NodeStatus {
   bool has_program = false;
 };
 
-using OperationResponse = std::variant<OperationError, LogResponse, RestartResponse, NodeStatus>;
+struct RebootCameraResponse {
+  bool is_confirmed = false;
+};
+
+struct TunnelResponse {
+  std::vector<TunnelChunk> chunks;
+  // A request was lost or repeated, so the connections lack bytes, and the session must start again.
+  bool is_reset = false;
+};
+
+using OperationResponse =
+    std::variant<OperationError, LogResponse, RestartResponse, NodeStatus, RebootCameraResponse, TunnelResponse>;
 
 Bytes encode_operation_request(const OperationRequest& request);
 std::optional<OperationRequest> parse_operation_request(ByteView bytes);

@@ -6,12 +6,16 @@ hosts that have a wired address or are on the bench.
 
 import csv
 import os
+import random
+import re
 import shutil
 import signal
 import subprocess
 import tempfile
 import tomllib
 import unittest
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from installation import BINARY_DIRECTORY, Installation, create_networks, run_command, wait_until
@@ -33,6 +37,24 @@ touch "$name.enabled"
 SUPERVISOR = """while sleep 0.2; do
   [ -e "$0.enabled" ] && sh -c 'echo $$ > "$0.pid"; exec "$1" "hosts/$0/node.toml"' "$0" "$1"
 done"""
+# Its IP camera has a web server and no video.
+VIDEO_SOURCES = {"C3": "rtsp://127.0.0.1/stream"}
+CAMERA_SERVER = """
+import http.server
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        if self.path == "/onvif/device_service":
+            print("rebooting" if b"SystemReboot" in body else body, flush=True)
+            body = b"<Envelope><Body><SystemRebootResponse/></Body></Envelope>"
+        self.send_response(200)
+        self.send_header("Content-Length", len(body))
+        self.end_headers()
+        self.wfile.write(body)
+
+http.server.ThreadingHTTPServer(("127.0.0.1", 80), Handler).serve_forever()
+"""
 
 
 class Fleet(Installation):
@@ -55,11 +77,11 @@ class Fleet(Installation):
     def write_plan(self):
         Path("settings.toml").write_text(
             self.settings + f"management = {{soak_s = 1, revert_timeout_s = {self.revert_timeout_s}}}\n")
-        rows = ["id,role,latitude,longitude,links,rate_mbit_s"]
+        rows = ["id,role,latitude,longitude,links,rate_mbit_s,video_source"]
         for site, (role, parent, rate) in self.sites.items():
             hop = CHAIN.index(site) if site in CHAIN else CHAIN.index(parent or "G1") + 0.5
             links = [other for other, row in self.sites.items() if other == parent or row[1] == site]
-            rows.append(f"{site},{role},{45 + hop / 50},-120,{';'.join(links)},{rate}")
+            rows.append(f"{site},{role},{45 + hop / 50},-120,{';'.join(links)},{rate},{VIDEO_SOURCES.get(site, '')}")
         Path("sites.csv").write_text("\n".join(rows) + "\n")
 
     def run_operation(self, *arguments, expected_status=0):
@@ -81,6 +103,7 @@ class Fleet(Installation):
         self.nodes |= rows
         for site, row in rows.items():
             run_command("ip", "netns", "add", site)
+            run_command("ip", "-netns", site, "link", "set", "lo", "up")
             run_command("ip", "netns", "exec", site, "nft", "-f", "-", input=LOSS_RULES)
             if row["wired_address"]:
                 run_command("ip", "link", "add", f"{site}-wired", "up", "master", "wired", "type", "veth",
@@ -161,6 +184,33 @@ class FleetTest(unittest.TestCase):
         fleet.end_bench_access()
         fleet.wait_until_live("C1", "C2")
         self.assertEqual(os.listdir("output/pending"), [])
+
+    def test_reboots_an_ip_camera_and_tunnels_to_its_page(self):
+        fleet = self.fleet
+        fleet.sites["C3"] = ["camera", "R11", ""]
+        fleet.create_hosts()
+        fleet.apply_plan("--ssh", "C3")
+        fleet.end_bench_access()
+        endpoints = ("--endpoints", "output/endpoints.json")
+        for site in ("C3", "R3"):
+            fleet.run_operation("node", "reboot-camera", site, *endpoints, expected_status=1)
+        fleet.start_process("camera", "ip", "netns", "exec", "C3", "python3", "-c", CAMERA_SERVER)
+        wait_until(lambda: run_command("ip", "netns", "exec", "C3", "ss", "-Hltn"), "the camera listens")
+        fleet.run_operation("node", "reboot-camera", "C3", *endpoints)
+        self.assertEqual(fleet.read_log("camera").count("rebooting"), 1)
+
+        fleet.start_process("tunnel", BINARY_DIRECTORY / "ridgeline", "node", "tunnel", "C3", *endpoints)
+        url = wait_until(lambda: re.search(r"http://\S+", fleet.read_log("tunnel")), "the tunnel is open")[0]
+
+        def echo_body(body):
+            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            with opener.open(url, body, timeout=COMMAND_TIMEOUT_S) as response:
+                return response.read()
+
+        bodies = [random.Random(size).randbytes(size) for size in (1, 3000, 80_000)]
+        with ThreadPoolExecutor() as pool:
+            self.assertTrue(list(pool.map(echo_body, bodies)) == bodies)
+        fleet.stop_process("tunnel")
 
     def test_a_change_that_cuts_a_relay_off_reverts(self):
         fleet = self.fleet

@@ -20,9 +20,10 @@ TEST_F(OpenApiTest, DescriptionIsValidAndMatchesEveryRouteAndResponse) {
   gateways[1]->add_managed_node(
       derive_management_key(*management_secret, {Role::kRelay, 7}), [](MonotonicTime /*now*/, ByteView request) {
         const LogLine line{1s, "text that is not UTF-8: \xff"};
-        return std::holds_alternative<RestartRequest>(parse_operation_request(request).value())
-                   ? encode_operation_response(RestartResponse{})
-                   : encode_operation_response(LogResponse{2s, {line}, line});
+        // In the order of OperationRequest.
+        const std::array<OperationResponse, 5> responses{LogResponse{2s, {line}, line}, RestartResponse{}, NodeStatus{},
+                                                         RebootCameraResponse{true}, TunnelResponse{{{1, {2}}}}};
+        return encode_operation_response(responses.at(parse_operation_request(request).value().index()));
       });
   write_plain(100);
   gateways[0]->add_steerable_camera({.camera = kCamera});

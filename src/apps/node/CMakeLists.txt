@@ -25,7 +25,7 @@ else()
   add_dependencies(ridgeline-relay ${relay_libraries})
 endif()
 ridgeline_add_node_program(camera ridgeline_node_process ridgeline_camera ridgeline_media_ffmpeg ridgeline_steering_onvif
-                           ridgeline_steering_panorama)
+                           ridgeline_steering_panorama ridgeline_management_ip_camera)
 ridgeline_add_node_program(gateway ridgeline_node_process ridgeline_runtime_tcp ridgeline_gateway_http
                            ridgeline_gateway_radio_thread)
 # A tenth of the protocol thread's time is otherwise in glibc's malloc; see journal/runtime.md.

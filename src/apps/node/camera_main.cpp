@@ -2,6 +2,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "apps/node/node_process.h"
+#include "management/ip_camera/ip_camera.h"
 #include "media/ffmpeg/open_source.h"
 #include "media/synthetic_camera.h"
 #include "runtime/text_file.h"
@@ -33,6 +34,7 @@ PtzCamera make_configured_ptz(const NodeConfig& config) {
 // An RTSP source opens no connection until it is read.
 void check_camera(const NodeConfig& config) {
   make_configured_ptz(config);
+  make_ip_camera(config);
   if (config.video.source == kSyntheticSourceName || config.video.source == kPanoramaSourceName) return;
   open_configured_source(config.video, config.video.source);
   if (!config.video.substream_source.empty()) open_configured_source(config.video, config.video.substream_source);
@@ -79,6 +81,7 @@ void run_camera(NodeProcess& process) {
   const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes,
                                    [&process](const std::string& message) { process.log_message(message); },
                                    read_host_boot_id(process)};
+  process.set_ip_camera(make_ip_camera(config));
   process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source), ptz),
                          &poll_request);
 }

@@ -40,6 +40,8 @@ class NodeProcess final : private ManagedNode, private FilesHost {
   // With the radio and the data directory, if the role has them.
   [[nodiscard]] NodeContext make_context() const;
 
+  void set_ip_camera(std::unique_ptr<IpCamera> camera) { ip_camera_ = std::move(camera); }
+
   // These write a line to standard error and to the log that operators read remotely. Thread-safe.
   void log_message(std::string_view message) const { write_log_line(message, /*is_source_error=*/false); }
   void log_source_error(std::string_view message) const { write_log_line(message, /*is_source_error=*/true); }
@@ -57,6 +59,7 @@ class NodeProcess final : private ManagedNode, private FilesHost {
   [[nodiscard]] LogResponse read_log(MonotonicTime now) const override { return recent_log_->read_lines(now); }
   std::optional<OperationError> request_restart(const RestartRequest& request) override;
   OperationResponse sync_state(MonotonicTime now, const SyncRequest& request) override;
+  [[nodiscard]] IpCamera* find_ip_camera() const override { return ip_camera_.get(); }
   [[nodiscard]] MeshKeys check_files(const NodeConfigText& text) const override;
   [[nodiscard]] bool needs_restart(const NodeConfigText& running, const NodeConfigText& text) const override {
     return !list_unreloadable_keys(running, text).empty();
@@ -90,6 +93,7 @@ class NodeProcess final : private ManagedNode, private FilesHost {
   std::unique_ptr<RecentLog> recent_log_;
   // Empty without a management key.
   std::optional<ChannelServer> channel_server_;
+  std::unique_ptr<IpCamera> ip_camera_;
   bool is_restart_requested_ = false;
 };
 

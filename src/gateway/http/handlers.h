@@ -122,6 +122,8 @@ Json describe_steering(const SteeringState& state);
 
 Task<> handle_read_node_log(Exchange& exchange);
 Task<> handle_restart_node(Exchange& exchange);
+Task<> handle_reboot_camera(Exchange& exchange);
+Task<> handle_tunnel(Exchange& exchange);
 Task<> handle_get_fleet(Exchange& exchange);
 
 Task<> handle_list_cameras(Exchange& exchange);

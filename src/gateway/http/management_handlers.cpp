@@ -6,11 +6,13 @@
 #include "management/channel_client.h"
 #include "management/fleet_progress.h"
 #include "management/operations.h"
+#include "management/tunnel_json.h"
 
 namespace ridgeline {
 namespace {
 
 constexpr std::size_t kNodeSegmentIndex = 3;
+constexpr Duration kRebootPollInterval = 1s;
 
 // Takes a node's name, such as relay:7, or its site id.
 NodeId resolve_node(const Exchange& exchange) {
@@ -83,6 +85,21 @@ Response audit_result(const Exchange& exchange, std::string_view action, NodeId 
   return std::get<Response>(response);
 }
 
+bool is_reboot_pending(const CallResult& result) {
+  const auto response = parse_result<RebootCameraResponse>(result);
+  return std::holds_alternative<RebootCameraResponse>(response) &&
+         !std::get<RebootCameraResponse>(response).is_confirmed;
+}
+
+TunnelRequest parse_tunnel_request(const Json& body) try {
+  TunnelRequest request{body.at("session"), body.at("sequence"), body.value("https", false)};
+  request.chunks = parse_chunks(body.at("chunks"));
+  return request;
+} catch (const std::exception&) {
+  throw make_bad_request(
+      "the body must have the numbers session and sequence, and chunks with connection, data in hexadecimal, and end");
+}
+
 Json describe_progress(const RolloutProgress& progress, const DirectoryIndex& directory) {
   Json nodes = Json::array();
   for (const NodeProgress& node : progress.nodes) {
@@ -99,6 +116,38 @@ Json describe_progress(const RolloutProgress& progress, const DirectoryIndex& di
 }
 
 }  // namespace
+
+Task<> handle_reboot_camera(Exchange& exchange) {
+  const NodeId node = resolve_node(exchange);
+  audit_request(exchange, "reboot_camera", {{"node", to_string(node)}, {"outcome", "requested"}});
+  asio::steady_timer timer(exchange.connection.get_executor());
+  OperationRequest request = RebootCameraRequest{true};
+  CallResult result = co_await call_node(exchange, node, request);
+  request = RebootCameraRequest{false};
+  while (is_reboot_pending(result) && exchange.server.get_now() - exchange.start_time < kCallTimeout) {
+    co_await wait_for_timer(timer, kRebootPollInterval);
+    result = co_await call_node(exchange, node, request);
+  }
+  if (is_reboot_pending(result)) result.outcome = CallOutcome::kTimedOut;
+  audit_result<RebootCameraResponse>(exchange, "reboot_camera", node, result);
+  const Json body{{"node", to_string(node)}};
+  co_await exchange.connection.send_json(body);
+}
+
+Task<> handle_tunnel(Exchange& exchange) {
+  const NodeId node = resolve_node(exchange);
+  const OperationRequest request = parse_tunnel_request(parse_json_body(exchange.connection.get_request()));
+  audit_repeated_request(exchange, "use_tunnel", {{"node", to_string(node)}});
+  const CallResult result = co_await call_node(exchange, node, request);
+  const auto response = parse_result<TunnelResponse>(result);
+  if (const auto* const error = std::get_if<HttpError>(&response);
+      error && error->code != std::string_view("operation_unconfirmed"))
+    throw HttpError(*error);
+  const auto* const tunnel = std::get_if<TunnelResponse>(&response);
+  const Json body{{"reset", !tunnel || tunnel->is_reset},
+                  {"chunks", format_chunks(tunnel ? tunnel->chunks : std::vector<TunnelChunk>())}};
+  co_await exchange.connection.send_json(body);
+}
 
 Task<> handle_get_fleet(Exchange& exchange) {
   const FleetProgress progress = co_await exchange.server.call_gateway(

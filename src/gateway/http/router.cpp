@@ -40,6 +40,8 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {kGet, "/api/v1/fleet", kOperator, handle_get_fleet},
     {kGet, "/api/v1/nodes/{id}/log", kOperator, handle_read_node_log},
     {kPost, "/api/v1/nodes/{id}/restart", kOperator, handle_restart_node},
+    {kPost, "/api/v1/nodes/{id}/reboot-camera", kOperator, handle_reboot_camera},
+    {kPost, "/api/v1/nodes/{id}/tunnel", kOperator, handle_tunnel},
     {kGet, "/api/v1/holds", kViewer, handle_list_holds},
     {kPost, "/api/v1/holds", kOperator, handle_add_hold},
     {kDelete, "/api/v1/holds/{id}", kOperator, handle_release_hold},

@@ -305,9 +305,8 @@ class OnvifDevice final : public PtzDevice {
 
 }  // namespace
 
-std::unique_ptr<PtzDevice> make_onvif_device(const std::string& url, const std::string& user,
-                                             const std::string& password, const std::string& certificate_sha256,
-                                             const ChannelSelector& selector) {
+RtspCamera make_onvif_login(const std::string& url, const std::string& user, const std::string& password,
+                            const std::string& certificate_sha256) {
   using boost::urls::scheme;
   const auto parsed = boost::urls::parse_uri(url);
   const bool uses_tls = parsed && parsed->scheme_id() == scheme::https;
@@ -316,10 +315,15 @@ std::unique_ptr<PtzDevice> make_onvif_device(const std::string& url, const std::
       (parsed->has_port() && parsed->port_number() == 0)) {
     throw ConfigError("onvif_url must be like http://192.0.2.1/onvif/device_service, without a user or a password");
   }
-  return std::make_unique<OnvifDevice>(make_camera_login({uses_tls, parsed->host_address(), get_url_port(url),
-                                                          std::string(parsed->encoded_origin()), url},
-                                                         user, password, certificate_sha256),
-                                       selector);
+  return make_camera_login(
+      {uses_tls, parsed->host_address(), get_url_port(url), std::string(parsed->encoded_origin()), url}, user, password,
+      certificate_sha256);
+}
+
+std::unique_ptr<PtzDevice> make_onvif_device(const std::string& url, const std::string& user,
+                                             const std::string& password, const std::string& certificate_sha256,
+                                             const ChannelSelector& selector) {
+  return std::make_unique<OnvifDevice>(make_onvif_login(url, user, password, certificate_sha256), selector);
 }
 
 }  // namespace ridgeline

@@ -9,6 +9,7 @@ import { listNodeFacts } from "../map/fleet";
 import { getPosition, parseCameraNode } from "../map/geometry";
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { CameraDetails, Facts, formatPercent } from "./camera_details";
+import { NodeActions } from "./node_actions";
 import { LivePicture } from "./picture";
 import { Tile } from "./tile";
 
@@ -23,6 +24,7 @@ export function CameraPanel({ camera }: { camera: Camera }): JSX.Element {
       </Tile>
       <CameraDetails camera={camera} />
       <Facts facts={listNodeFacts(useBackend().nodes.value.get(`camera:${camera.id}`))} />
+      <NodeActions key={camera.id} node={`camera:${camera.id}`} />
     </>
   );
 }
@@ -67,6 +69,7 @@ export function NodePanel({ node }: { node: string }): JSX.Element {
           "Queue delay": report ? `${Math.round(report.queue_delay_ms)} ms` : false,
         }}
       />
+      {node.startsWith("relay:") && <NodeActions key={node} node={node} />}
       {report && <h3>Busiest links</h3>}
       <div class="rows">
         {report?.links.map(({ neighbor, reception_rate, traffic_share }) => (

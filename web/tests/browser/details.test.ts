@@ -25,6 +25,15 @@ describe("details", () => {
     await page.getByText("age unverified").waitFor({ state: "detached" });
   });
 
+  it("reads a node's log from the map, and says why its camera does not reboot", async (test) => {
+    const page = await fixture.openConsole(test, "#/map?node=camera:0");
+    page.on("dialog", (dialog) => void dialog.accept());
+    await page.getByRole("button", { name: "Reboot camera" }).click();
+    await page.getByText("The node has no IP camera").waitFor();
+    await page.getByRole("button", { name: "Read log" }).click();
+    await page.getByRole("dialog").getByText("Running for").waitFor();
+  });
+
   it("draws footage with many gaps as neither saved nor unavailable, beside a whole hint", async (test) => {
     const partial = [{ begin: new Date(Date.now() - 200_000), end: new Date(Date.now() - 100_000) }];
     const json = { spans: [], partial, unavailable: partial, complete: true };

@@ -1,0 +1,1 @@
+ridgeline_add_library(management_ip_camera ridgeline_management_tunnel ridgeline_config ridgeline_steering_onvif)

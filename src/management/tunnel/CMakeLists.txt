@@ -1,0 +1,1 @@
+ridgeline_add_library(management_tunnel ridgeline_management Boost::headers Threads::Threads)
