@@ -14,8 +14,8 @@ constexpr Duration kIdleTickInterval = 100ms;
 constexpr Duration kWaveInterval = 200ms;
 // For each gateway. Requests bypass the mesh's congestion control, so the rate limits them on fast radios, and the
 // window on slow ones.
-constexpr DataRate kRequestRate{4'000'000};
-constexpr std::size_t kWindowCallCount = 48;
+constexpr DataRate kRequestRate{8'000'000};
+constexpr std::size_t kWindowCallCount = 128;
 // The hello and the packets' headers.
 constexpr std::size_t kCallOverheadBytes = 300;
 // A longer call waits for a path, and loads no radio.

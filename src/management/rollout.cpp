@@ -155,15 +155,20 @@ Rollout::Census Rollout::take_census(MonotonicTime now, Track track, Role role) 
 
 void Rollout::update_waves(MonotonicTime now) {
   bool has_wave = false;
-  for (Entry& entry : entries_) {
+  is_rolling_out_ = false;
+  for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+    Entry& entry = entries_[index];
     // The order has not arrived, or the node's answer will show that it has.
     if (entry.is_order_pending && now >= entry.order_deadline) {
       entry.is_order_pending = false;
       entry.wave_track.reset();
     }
-    has_wave |= entry.wave_track && !is_lost(now, entry);
+    if (!entry.wave_track || is_lost(now, entry)) continue;
+    is_rolling_out_ = true;
+    // Once canaries have proven the files, the next wave waits only until this one is back.
+    has_wave |= entry.wave_track == kRelease || !is_running(index, kFiles) || !is_live(now, index) ||
+                !tracks_[kFiles].proven_roles.contains(state_.bundle->nodes[index].id.role);
   }
-  is_rolling_out_ = has_wave;
   for (const Track track : {kFiles, kRelease}) {
     TrackState& state = tracks_[track];
     if (state.serial == 0) continue;

@@ -7,6 +7,12 @@
 
 namespace ridgeline {
 
+struct TrialSlot {
+  // Above 0.
+  std::uint64_t serial = 0;
+  Bytes content;
+};
+
 // Two versions of a node's files, or of its program, over the installed one: the last that has reached a gateway, and
 // one on trial. They are in one file that is replaced atomically, so a power loss leaves the state before or after a
 // step. A method that returns false has had an I/O error, and has changed nothing.
@@ -15,11 +21,7 @@ class TrialSlots {
   // A power loss must not fail a trial, and a program that crashes must.
   static constexpr int kMaxStartCount = 3;
 
-  struct Slot {
-    // Above 0.
-    std::uint64_t serial = 0;
-    Bytes content;
-  };
+  using Slot = TrialSlot;
 
   // The file's format. The installed program reads it whichever release has written it, so it must not change.
   struct State {
