@@ -72,7 +72,7 @@ void FilesUpdater::stage_files(const SignedBytes& signed_files, const std::vecto
                                Duration revert_timeout) {
   if (!is_signed_by(public_key_, SignaturePurpose::kNodeFiles, signed_files))
     throw std::runtime_error("the files are not signed for this node's signing_public_key");
-  const std::optional<NodeFiles> parsed = parse_node_files(signed_files.content);
+  const std::optional<DesiredFiles> parsed = parse_desired_files(signed_files.content);
   if (!parsed || parsed->node != self_) throw std::runtime_error("the files are for another node or version");
   const TrialSlots::State& state = slots_.get_state();
   if (parsed->serial < std::max({state.min_serial, staged_ ? staged_->serial : 0, std::uint64_t{1}}))

@@ -9,7 +9,7 @@ std::uint64_t compute_files_digest(const NodeConfigText& text) {
   return compute_short_hash(view_bytes(text.node + '\0' + text.keys));
 }
 
-FleetNode make_fleet_node(const FleetKeys& keys, const NodeFiles& files, std::uint32_t key_generation) {
+BundleNode make_bundle_node(const FleetKeys& keys, const DesiredFiles& files, std::uint32_t key_generation) {
   if (files.node.role == Role::kGateway) return {files.node};
   return {.id = files.node,
           .files_digest = compute_files_digest(files.text),
@@ -18,14 +18,14 @@ FleetNode make_fleet_node(const FleetKeys& keys, const NodeFiles& files, std::ui
                                 keys.mesh_key)};
 }
 
-std::optional<NodeFiles> parse_node_files(ByteView content) {
-  return parse_record<NodeFiles>(RecordType::kNodeFiles, content);
+std::optional<DesiredFiles> parse_desired_files(ByteView content) {
+  return parse_record<DesiredFiles>(RecordType::kNodeFiles, content);
 }
 
-std::vector<NeighborTicket> list_neighbor_tickets(const FleetBundle& bundle, const FleetNode& node) {
+std::vector<NeighborTicket> list_neighbor_tickets(const FleetBundle& bundle, const BundleNode& node) {
   std::vector<NeighborTicket> tickets;
   for (const std::uint32_t index : node.neighbors) {
-    const FleetNode& neighbor = bundle.nodes[index];
+    const BundleNode& neighbor = bundle.nodes[index];
     if (!neighbor.ticket.empty()) tickets.push_back({neighbor.id, neighbor.ticket});
   }
   return tickets;
@@ -36,7 +36,7 @@ Bytes encode_fleet_bundle(const FleetBundle& bundle) { return encode_record(Reco
 std::optional<FleetBundle> parse_fleet_bundle(ByteView bytes) {
   std::optional<FleetBundle> bundle = parse_record<FleetBundle>(RecordType::kFleetBundle, bytes);
   if (!bundle || bundle->serial == 0) return std::nullopt;
-  const auto is_valid = [&](const FleetNode& node) {
+  const auto is_valid = [&](const BundleNode& node) {
     return has_radio(node.id.role) &&
            std::ranges::all_of(node.neighbors, [&](std::uint32_t index) { return index < bundle->nodes.size(); });
   };

@@ -22,14 +22,14 @@ struct ManagementSettings {
 };
 
 // What is signed for one node.
-struct NodeFiles {
+struct DesiredFiles {
   NodeId node;
   // That of the bundle. A node refuses a lower one than it has had.
   std::uint64_t serial = 0;
   NodeConfigText text;
 };
 
-struct FleetNode {
+struct BundleNode {
   NodeId id;
   // Indexes into FleetBundle::nodes.
   std::vector<std::uint32_t> neighbors;
@@ -44,7 +44,7 @@ struct FleetBundle {
   // Above 0, and rises with every change.
   std::uint64_t serial = 0;
   ManagementSettings settings;
-  std::vector<FleetNode> nodes;
+  std::vector<BundleNode> nodes;
 };
 
 // What a bundle has in common for all nodes.
@@ -56,11 +56,11 @@ struct FleetKeys {
 
 std::uint64_t compute_files_digest(const NodeConfigText& text);
 // Leaves `neighbors` empty. Ignores `files.text` for a gateway.
-FleetNode make_fleet_node(const FleetKeys& keys, const NodeFiles& files, std::uint32_t key_generation = 0);
+BundleNode make_bundle_node(const FleetKeys& keys, const DesiredFiles& files, std::uint32_t key_generation = 0);
 // Does not verify the signature.
-std::optional<NodeFiles> parse_node_files(ByteView content);
+std::optional<DesiredFiles> parse_desired_files(ByteView content);
 
-std::vector<NeighborTicket> list_neighbor_tickets(const FleetBundle& bundle, const FleetNode& node);
+std::vector<NeighborTicket> list_neighbor_tickets(const FleetBundle& bundle, const BundleNode& node);
 
 Bytes encode_fleet_bundle(const FleetBundle& bundle);
 std::optional<FleetBundle> parse_fleet_bundle(ByteView bytes);

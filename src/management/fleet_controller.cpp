@@ -38,7 +38,7 @@ void FleetController::set_desired_state(MonotonicTime now, DesiredState state) {
     return rollout_.reset();
   }
   std::map<GatewayId, Peer> peers;
-  for (const FleetNode& node : state_.bundle->nodes) {
+  for (const BundleNode& node : state_.bundle->nodes) {
     if (node.id.role == Role::kGateway && node.id.index != self_) peers[node.id.index] = peers_[node.id.index];
   }
   peers_ = std::move(peers);

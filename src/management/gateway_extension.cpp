@@ -10,7 +10,7 @@ GatewayExtension::GatewayExtension(NodeId self, Radio* radio)
 void GatewayExtension::set_desired_state(const DesiredState& state) {
   std::vector<NeighborTicket> tickets;
   if (state.bundle) {
-    const auto node = std::ranges::find(state.bundle->nodes, self_, &FleetNode::id);
+    const auto node = std::ranges::find(state.bundle->nodes, self_, &BundleNode::id);
     if (node != state.bundle->nodes.end()) tickets = list_neighbor_tickets(*state.bundle, *node);
   }
   const std::scoped_lock lock(mutex_);

@@ -27,7 +27,7 @@ struct SyncRequest {
   Duration revert_timeout{};
   // Nodes are restarting, so the node must renew the paths to it often.
   bool is_rolling_out = false;
-  // A NodeFiles. The node tries them at once if that needs no restart, and otherwise stages them.
+  // A DesiredFiles. The node tries them at once if that needs no restart, and otherwise stages them.
   std::optional<SignedBytes> files;
   std::vector<NeighborTicket> tickets;
   // A ReleaseManifest. The node fetches the image from its neighbors, and then stages it.

@@ -38,7 +38,7 @@ Rollout::Rollout(DesiredState state) { set_desired_state(std::move(state)); }
 void Rollout::set_desired_state(DesiredState state) {
   std::vector<Entry> entries;
   std::unordered_map<NodeId, std::uint32_t> indexes;
-  for (const FleetNode& node : state.bundle->nodes) {
+  for (const BundleNode& node : state.bundle->nodes) {
     const auto known = indexes_.find(node.id);
     indexes[node.id] = entries.size();
     entries.push_back(known == indexes_.end() ? Entry{} : std::move(entries_[known->second]));

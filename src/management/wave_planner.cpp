@@ -138,7 +138,7 @@ class WavePlanner {
     return wave;
   }
 
-  const std::vector<FleetNode>& nodes_;
+  const std::vector<BundleNode>& nodes_;
   const std::vector<WaveMember>& members_;
   Random random_;
 };

@@ -36,11 +36,11 @@ FleetBundle make_bundle(const Registry& registry, const Plan& plan, const std::v
   std::vector<std::uint32_t> node_indexes(plan.sites.size());
   for (std::uint32_t index = 0; index < sites.size(); ++index) node_indexes[sites[index]] = index;
   const FleetKeys keys{Signer(*registry.signing_key), *registry.management_secret, registry.mesh_key};
-  FleetBundle bundle{registry.fleet_serial, plan.settings.management, std::vector<FleetNode>(sites.size())};
+  FleetBundle bundle{registry.fleet_serial, plan.settings.management, std::vector<BundleNode>(sites.size())};
   run_in_parallel(sites.size(), [&](std::size_t index) {
     const PlannedSite& site = plan.sites[sites[index]];
-    FleetNode& node = bundle.nodes[index] = make_fleet_node(keys, {site.id, bundle.serial, texts[sites[index]]},
-                                                            registry.entries.at(site.id).key_generation);
+    BundleNode& node = bundle.nodes[index] = make_bundle_node(keys, {site.id, bundle.serial, texts[sites[index]]},
+                                                              registry.entries.at(site.id).key_generation);
     for (const std::uint32_t neighbor : site.neighbors) node.neighbors.push_back(node_indexes[neighbor]);
     std::ranges::sort(node.neighbors);
   });

@@ -20,7 +20,7 @@ class Exchange final : FilesHost, MeshPort, Radio {
   void run_update() {
     boot_node();
     run_for(3s);
-    call_node({.files = make_fleet_node({signer_}, {kNode, 2, {"node", "keys"}}).files,
+    call_node({.files = make_bundle_node({signer_}, {kNode, 2, {"node", "keys"}}).files,
                .tickets = {{kNode, ticket_}},
                .manifest = release_.signed_manifest});
     run_for(1s);
@@ -134,7 +134,7 @@ void run_fuzz_input(ByteView input) {
   check_round_trip(input, parse_operation_response, encode_operation_response);
   check_round_trip(input, parse_fleet_bundle, encode_fleet_bundle);
   check_round_trip(input, parse_release, encode_release);
-  parse_node_files(input);
+  parse_desired_files(input);
   if (const std::optional<ReleaseManifest> manifest = parse_manifest(input)) extract_program(*manifest, input, {});
   parse_forwarded_packet({{input.begin(), input.end()}});
   open_request({}, input);

@@ -63,7 +63,7 @@ class AgentTest : public testing::Test, protected FilesHost, protected MeshPort,
   }
 
   [[nodiscard]] SignedBytes sign_files(std::uint64_t serial, const NodeConfigText& text, NodeId node = kNode) const {
-    return make_fleet_node({signer}, {node, serial, text}).files;
+    return make_bundle_node({signer}, {node, serial, text}).files;
   }
 
   void apply_files(std::uint64_t serial, const NodeConfigText& text) {
@@ -178,7 +178,7 @@ TEST_F(AgentTest, RefusesFilesThatAreForgedOlderInvalidOrAnotherNodes) {
   const std::vector<std::pair<SignedBytes, std::string>> cases{
       {edited, "not signed"},
       {{sign_files(6, {"new", "C"}).content, {}}, "not signed"},
-      {make_fleet_node({Signer(Key{3})}, {kNode, 6, {"new", "C"}}).files, "not signed"},
+      {make_bundle_node({Signer(Key{3})}, {kNode, 6, {"new", "C"}}).files, "not signed"},
       {signer.sign_content(SignaturePurpose::kRelease, sign_files(6, {"new", "C"}).content), "not signed"},
       {sign_files(6, {"new", "C"}, kNeighbor), "another node"},
       {sign_files(4, {"old", "C"}), "older"},

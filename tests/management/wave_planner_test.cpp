@@ -30,7 +30,7 @@ std::size_t count_routed_cameras(const FleetBundle& bundle, std::vector<WaveMemb
   for (const std::uint32_t index : wave) members[index].is_live &= bundle.nodes[index].id.role == Role::kCamera;
   std::size_t count = 0;
   for (std::vector<std::uint32_t> stack{0}; !stack.empty();) {
-    const FleetNode& node = bundle.nodes[stack.back()];
+    const BundleNode& node = bundle.nodes[stack.back()];
     stack.pop_back();
     if (node.id.role == Role::kCamera) {
       ++count;

@@ -193,7 +193,7 @@ TEST_F(ProvisionTest, ARowThatReturnsGetsAManagementKeyThatTheRemovedNodeLacks) 
   EXPECT_EQ(load_node("camera-0").management_key, key);
   EXPECT_NE(stolen.management_key, key);
   const FleetBundle bundle = *load_desired_state(output_directory / "nodes/gateway-0").bundle;
-  EXPECT_EQ(std::ranges::find(bundle.nodes, stolen.id, &FleetNode::id)->ticket,
+  EXPECT_EQ(std::ranges::find(bundle.nodes, stolen.id, &BundleNode::id)->ticket,
             seal_ticket(key, bundle.serial, gateway.mesh.mesh_key));
 }
 

@@ -113,7 +113,7 @@ void SimulatedFleet::publish_bundle(Cluster& cluster) {
   bundle.settings.soak = scenario_.management.soak.value_or(bundle.settings.soak);
   bundle.settings.revert_timeout = scenario_.management.revert_timeout.value_or(bundle.settings.revert_timeout);
   for (const Site& site : topology_.sites) {
-    bundle.nodes.push_back(make_fleet_node(keys_, {site.id, bundle.serial, make_files(site.id)}));
+    bundle.nodes.push_back(make_bundle_node(keys_, {site.id, bundle.serial, make_files(site.id)}));
     bundle.nodes.back().neighbors = site.neighbors;
   }
   state_.bundle = std::make_shared<const FleetBundle>(std::move(bundle));
