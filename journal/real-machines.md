@@ -31,3 +31,17 @@ Steal time comes in episodes of 5 to 30 s, on one host at a time. Second by seco
 | **Saving** crosses a gateway's host and two archive hosts. | In 8103 its p99 per second was 22 to 74 ms on the side of a quiet gateway with quiet archive hosts, and 92 to 295 ms while the gateway's host had over 50% steal time. |
 
 Viewers' hosts had up to 70% steal time without any loss. No kernel dropped a packet.
+
+## The valley, second series
+
+Commit 555e45d, on the same layout and seeds. Relay hosts had up to 29 to 36% steal time over a run, as before. No run had a violation.
+
+| seed | viewable; worst 1% | frame p50; p99, ms | decoded to saved p99, ms |
+| --- | --- | --- | --- |
+| 8101 | 0.9998; 1 | 102; 334 | 43 |
+| 8102 | 0.983; **0.84** | 115; 1,109 | 63 |
+| 8103 | 0.9998; 1 | 110; 427 | 53 |
+
+Steal time of 35 to 50% now costs no video. In 8102, one relay host had 69 to 74% for 3 s, and later another 52 to 63% for 7 s. That leaves
+2 to 4 of 8 cores, and its nodes need about 3, so the shortage was real. Of 499 undelivered blocks, 365 were shed, for up to 7 s after
+an onset. Routes cannot avoid such a host, because it holds a whole sector.
