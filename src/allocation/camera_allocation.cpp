@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "allocation/rate_allocator.h"
+
 namespace ridgeline {
 namespace {
 
@@ -15,61 +16,59 @@ constexpr Duration kTargetDelay = 250ms;
 // Added for a queue that the gateway may be controlling, and for a watched camera, so that others yield first.
 constexpr Duration kGatewayMargin = 400ms;
 constexpr Duration kWatchedMargin = 200ms;
-// Per second by which the queue exceeds the gateway's target.
-constexpr double kDampingGain = 0.75;
-// A confirmation that takes longer leaves the slowest blocks too little of their deadline.
-constexpr Duration kFreeOwnDelay = 550ms;
-constexpr int kMaxDelayOverStanding = 10;
-constexpr Duration kMaxShortRoundTrip = 60ms;
-constexpr int kFreeDelayPerRoundTrip = 3;
-constexpr int kPacedDelayWeight = 5;
-// Blocks begin to be late at a CPU delay of 80 ms, since it also lengthens every link's timeouts.
-constexpr int kCpuDelayWeight = 5;
-constexpr double kCpuMemorySeconds = 4;
-// The integrator is too slow for a sudden lack of CPU time, so the share also falls to 0 between these delays.
-constexpr Duration kMinShedCpuDelay = 80ms;
-constexpr Duration kMaxShedCpuDelay = 200ms;
+// Per second by which the queue exceeds the gateway's target. A share takes effect over a GOP, so more oscillates.
+constexpr double kDampingGain = 0.65;
+// Per second by which the queue exceeds the camera's own target. It ends the GOPs of turns that collide.
+constexpr double kExcessGain = 1.5;
+// Subtracted from the shortage on an idle route. The higher received rate shows the gateway that the capacity has
+// grown.
+constexpr double kIdleBonus = 0.2;
 
-// Backfill's floor as a share of the bitrate: while no video is shed, and otherwise. Below the last value, the gateway
-// would abandon a block between two of its symbols.
-constexpr double kFullBackfillFloorShare = 0.08;
-constexpr double kBackfillFloorShare = 0.01;
-constexpr double kMinBackfillBytesPerSecond = 1000;
-// A route whose packets wait longer in all is failing, even if no queue stands.
-constexpr Duration kMaxBackfillRouteDelay = 250ms;
-// The floor of a shortage starts after this long, and the full one grows over it, so that neither prolongs a brief one.
-constexpr double kFloorDelaySeconds = 10;
-// Backfill may exceed this rate only as a multiple of the rate that is being saved, so it follows a slow archive too.
-constexpr double kInitialBackfillBytesPerSecond = 100'000;
-constexpr double kMaxBackfillOverSaved = 2.5;
-constexpr double kSavedMemorySeconds = 1.5;
-// The target delay of backfill falls with the logarithm of the rate, so that the cameras of one queue converge.
-constexpr double kMaxBackfillDelaySeconds = 0.4;
-constexpr double kBackfillRateRange = 11;
-// The rate's logarithm rises by this much per second without a queue, and falls at most twice as fast.
-constexpr double kBackfillGain = 0.6;
-// After a queue, the rate is near the capacity, so the rise takes this long to reach its full speed.
-constexpr double kBackfillRampSeconds = 5;
+// A queue stands only now and then, and a starved relay reports its wait only now and then.
+constexpr double kPeakMemorySeconds = 4;
+constexpr double kMaxDelayOverStanding = 10;
+// The fades of a longer route add to its delays, which no shedding shortens.
+constexpr double kMaxShortRoundTripSeconds = 0.065;
+constexpr double kFreeDelayPerRoundTrip = 3;
+// A queue counts more, up to the second factor, if confirmations take longer than this.
+constexpr double kFreeOwnDelaySeconds = 0.45;
+constexpr double kMaxDelayWeight = 2;
+// A queue delays the confirmations that cancel paced repair symbols, so even a short one amplifies itself.
+constexpr double kPacedDelayWeight = 12;
+// The camera's own controller extrapolates a falling delay by the product of these.
+constexpr double kTrendMemorySeconds = 0.2;
+constexpr double kTrendWeight = 5;
+
+// A wait for the CPU also lengthens every link's timeouts. It is a queue only as far as one node's wait raises the
+// route's price: shedding does not shorten many short waits, since a relay's CPU time follows its wake-ups.
+constexpr double kCpuDelayWeight = 7;
+constexpr double kMaxCpuDelayOverTotal = 12;
+// The share falls to 0 between these CPU delays, which count fully once confirmations take the last value. A host that
+// has only paused then causes no shedding.
+constexpr double kMinShedCpuDelaySeconds = 0.08;
+constexpr double kMaxShedCpuDelaySeconds = 0.2;
+constexpr double kLateOwnDelaySeconds = 1.2;
+
 constexpr double kNoSpareDelaySeconds = 0.25;
 constexpr Duration kMaxSpareOwnDelay = 1100ms;
 constexpr double kSpareMemorySeconds = 5;
 
-// Several short queues, or a slow route, make blocks as late as one long queue does. So the whole route's delay counts,
-// but only up to a multiple of the standing queue. Without one, shedding would shorten no wait.
-Duration estimate_queue_delay(const CameraAllocation::Inputs& inputs) {
-  // The route's standing delay decays for seconds after its queues have drained, and the weight would amplify that.
-  if (inputs.is_paced) return kPacedDelayWeight * std::min(inputs.live_delay, inputs.total_delay);
-  // On a long route, some hop is nearly always draining the backlog of a fade.
-  const Duration standing = std::max(
-      0us, inputs.live_delay - kFreeDelayPerRoundTrip * std::max(0us, inputs.base_round_trip - kMaxShortRoundTrip));
-  return std::clamp(std::max(inputs.total_delay, 2 * (inputs.own_delay - kFreeOwnDelay)), standing,
-                    kMaxDelayOverStanding * standing);
+double compute_standing_delay_s(const CameraAllocation::Inputs& inputs) {
+  const double excess_round_trip_s = std::max(0.0, to_seconds(inputs.base_round_trip) - kMaxShortRoundTripSeconds);
+  return std::max(0.0, to_seconds(inputs.live_delay) - kFreeDelayPerRoundTrip * excess_round_trip_s);
+}
+
+// Several short queues make blocks as late as one long queue does, and on half-duplex radios hardly any stands. So the
+// whole route's delay counts, but only up to a multiple of the standing one. Without that, shedding shortens no wait.
+double estimate_queue_delay_s(const CameraAllocation::Inputs& inputs, double total_delay_s, double standing_delay_s) {
+  const double max_delay_s = kMaxDelayOverStanding * standing_delay_s;
+  if (inputs.is_paced) return kPacedDelayWeight * std::min(total_delay_s, max_delay_s);
+  const double weight = std::clamp(to_seconds(inputs.own_delay) / kFreeOwnDelaySeconds, 1.0, kMaxDelayWeight);
+  const double length = std::max(1.0, to_seconds(inputs.base_round_trip) / kMaxShortRoundTripSeconds);
+  return std::min(weight * total_delay_s / (length * length), max_delay_s);
 }
 
 }  // namespace
-
-CameraAllocation::CameraAllocation(bool is_gateway_in_control)
-    : is_gateway_in_control_(is_gateway_in_control), backfill_bytes_per_second_(kInitialBackfillBytesPerSecond) {}
 
 void CameraAllocation::set_grant(MonotonicTime now, const RateGrant& grant) {
   grant_ = grant;
@@ -79,68 +78,78 @@ void CameraAllocation::set_grant(MonotonicTime now, const RateGrant& grant) {
 void CameraAllocation::update(MonotonicTime now, const Inputs& inputs) {
   if (now - update_time_ < kUpdateInterval) return;
   const double elapsed_s = std::min(to_seconds(now - std::exchange(update_time_, now)), 1.0);
-  const bool has_grant = now - grant_time_ < kGrantLifetime;
-  if (!has_grant) grant_ = {};
-  peak_cpu_delay_s_ =
-      std::max(to_seconds(inputs.cpu_delay), peak_cpu_delay_s_ * std::exp(-elapsed_s / kCpuMemorySeconds));
-  const Duration cpu_delay = from_seconds(kCpuDelayWeight * peak_cpu_delay_s_);
-  queue_delay_ = std::max(estimate_queue_delay(inputs), cpu_delay);
-  const bool is_watched = inputs.watcher_count > 0;
-  // One camera cannot tell a short queue from the backlog of a fade, so only the gateway weights it for pacing.
-  Duration delay = inputs.is_paced ? inputs.live_delay : queue_delay_;
-  if (is_watched) delay = std::min(delay, inputs.own_delay);
-  // No bid shortens a wait for the CPU.
-  controller_.add_sample(now, std::max(delay, cpu_delay),
-                         kTargetDelay + (is_watched ? kWatchedMargin : 0us) +
-                             (is_gateway_in_control_ && has_grant ? kGatewayMargin : 0us));
-  // The camera sees the queue a second before the gateway's answer would, so it damps the gateway's loop.
-  const double damping =
-      is_gateway_in_control_ && grant_.shortage > 0 ? kDampingGain * to_seconds(queue_delay_ - kTargetQueueDelay) : 0;
-  allocation_.main_share =
-      compute_main_share(grant_.shortage + damping, inputs.watcher_count) * std::exp(-controller_.get_shortage()) *
-      std::clamp((to_seconds(kMaxShedCpuDelay) - peak_cpu_delay_s_) / to_seconds(kMaxShedCpuDelay - kMinShedCpuDelay),
-                 0.0, 1.0);
-  update_backfill(elapsed_s, inputs);
+  if (now - grant_time_ >= kGrantLifetime) grant_ = {};
+  const double total_delay_s = to_seconds(inputs.total_delay);
+  const double decay = std::exp(-elapsed_s / kPeakMemorySeconds);
+  peak_standing_delay_s_ = std::max(compute_standing_delay_s(inputs), decay * peak_standing_delay_s_);
+  peak_cpu_delay_s_ = std::max(to_seconds(inputs.cpu_delay), decay * peak_cpu_delay_s_);
+  peak_own_delay_s_ = std::max(to_seconds(std::max(inputs.own_delay, inputs.own_wait)), decay * peak_own_delay_s_);
+  mean_total_delay_s_ = std::lerp(total_delay_s, mean_total_delay_s_, std::exp(-elapsed_s / kTrendMemorySeconds));
+  queue_delay_ = from_seconds(
+      std::max(estimate_queue_delay_s(inputs, total_delay_s, peak_standing_delay_s_), get_cpu_queue_delay_s(inputs)));
+  update_main_share(now, inputs);
+  update_spare_capacity(elapsed_s, inputs);
 }
 
-void CameraAllocation::update_backfill(double elapsed_s, const Inputs& inputs) {
-  // Backfill must end before live video is short of airtime.
-  const double live_delay_s = allocation_.main_share < 1 ? kNoSpareDelaySeconds : to_seconds(queue_delay_);
-  const double delay_s = std::max(to_seconds(inputs.backfill_delay), 2 * live_delay_s);
+double CameraAllocation::get_cpu_queue_delay_s(const Inputs& inputs) const {
+  return std::min(kCpuDelayWeight * peak_cpu_delay_s_, kMaxCpuDelayOverTotal * to_seconds(inputs.total_delay));
+}
+
+void CameraAllocation::update_main_share(MonotonicTime now, const Inputs& inputs) {
+  // Without link retries, a confirmation is too often lost to tell.
+  const double lateness = inputs.is_paced ? 1 : std::clamp(2 * peak_own_delay_s_ / kLateOwnDelaySeconds - 1, 0.0, 1.0);
+  const double cpu_delay_s = lateness * peak_cpu_delay_s_;
+  // The backlog of a fade stands too, but it shrinks.
+  const double total_delay_s = to_seconds(inputs.total_delay);
+  const double lasting_delay_s =
+      std::max(0.0, total_delay_s - kTrendWeight * std::max(0.0, mean_total_delay_s_ - total_delay_s));
+  // One camera cannot tell a short queue from the backlog of a fade, so only the gateway weights it for pacing.
+  Duration delay =
+      from_seconds(inputs.is_paced ? std::min(to_seconds(inputs.live_delay), lasting_delay_s)
+                                   : estimate_queue_delay_s(inputs, lasting_delay_s, compute_standing_delay_s(inputs)));
+  // A watched camera's bid passes the queue, unless only watched video is left in it.
+  const bool outbids_queue = inputs.watcher_count > 0 && compute_main_share(grant_.shortage, 0) > 0;
+  if (outbids_queue) delay = std::min(delay, std::max(inputs.own_delay, inputs.own_wait));
+  const bool has_gateway_control = is_gateway_in_control_ && now - grant_time_ < kGrantLifetime;
+  // No bid shortens a wait for the CPU.
+  controller_.add_sample(
+      now, std::max(delay, from_seconds(kCpuDelayWeight * cpu_delay_s)),
+      kTargetDelay + (outbids_queue ? kWatchedMargin : 0us) + (has_gateway_control ? kGatewayMargin : 0us));
+  // The camera sees the queue a second before the gateway's answer would, so it damps the gateway's loop.
+  const double idle_share = std::max(0.0, 1 - to_seconds(queue_delay_) / to_seconds(kTargetQueueDelay));
+  const double damping =
+      kDampingGain * to_seconds(queue_delay_ - kTargetQueueDelay) - kIdleBonus * std::pow(idle_share, 4);
+  const double granted_shortage = grant_.shortage + (has_gateway_control && grant_.shortage > 0 ? damping : 0);
+  // The gateway's and the camera's integrators answer the same queue, so only the lower share counts.
+  allocation_.main_share =
+      std::exp(-kExcessGain * std::max(0.0, controller_.get_error_s())) *
+      std::min({compute_main_share(granted_shortage, inputs.watcher_count), std::exp(-controller_.get_shortage()),
+                std::max(0.0, (kMaxShedCpuDelaySeconds - cpu_delay_s) /
+                                  (kMaxShedCpuDelaySeconds - kMinShedCpuDelaySeconds))});
+}
+
+void CameraAllocation::update_spare_capacity(double elapsed_s, const Inputs& inputs) {
+  const bool is_shedding = allocation_.main_share < 1;
+  const double live_delay_s =
+      std::max(estimate_queue_delay_s(inputs, to_seconds(inputs.total_delay), compute_standing_delay_s(inputs)),
+               get_cpu_queue_delay_s(inputs));
+  const double delay_s =
+      std::max({to_seconds(inputs.backfill_delay), 2 * (is_shedding ? kNoSpareDelaySeconds : live_delay_s),
+                2 * kCpuDelayWeight * peak_cpu_delay_s_});
   mean_backfill_delay_s_ = std::lerp(std::min(delay_s, 2 * kNoSpareDelaySeconds), mean_backfill_delay_s_,
                                      std::exp(-elapsed_s / kSpareMemorySeconds));
   // Radios' own queues show only in the confirmations.
-  latest_backfill_delay_s_ = std::max(delay_s, to_seconds(inputs.own_delay - kMaxSpareOwnDelay));
-  saved_bytes_ *= std::exp(-elapsed_s / kSavedMemorySeconds);
-  const double floor = std::max(kMinBackfillBytesPerSecond, kBackfillFloorShare * inputs.main_bytes_per_second);
-  double& rate = backfill_bytes_per_second_;
-  // While live video sheds or is stuck, backfill pauses, and the queue says nothing about its rate.
-  const bool is_paused = allocation_.main_share < 1 || inputs.total_delay > kMaxBackfillRouteDelay;
-  if (!is_paused) {
-    const double target_s =
-        kMaxBackfillDelaySeconds * std::max(0.1, 1 - std::log(rate / kMinBackfillBytesPerSecond) / kBackfillRateRange);
-    queueless_s_ = delay_s < target_s ? queueless_s_ + elapsed_s : 0;
-    // A route that carries nothing has no queue, however slow it is.
-    const bool is_route_in_use = inputs.is_backfilling || saved_bytes_ > kMinBackfillBytesPerSecond;
-    const double max_step = is_route_in_use ? std::min(1.0, queueless_s_ / kBackfillRampSeconds) : 0;
-    rate *= std::exp(kBackfillGain * elapsed_s * std::clamp(1 - delay_s / target_s, -2.0, max_step));
-  }
-  rate = std::clamp(
-      rate, floor,
-      std::max({floor, kInitialBackfillBytesPerSecond, kMaxBackfillOverSaved * saved_bytes_ / kSavedMemorySeconds}));
-  const double spare_rate = is_paused ? 0
-                                      : std::min(rate * std::exp(-delay_s / kMaxBackfillDelaySeconds),
-                                                 grant_.max_backfill_bytes_per_second.value_or(rate));
-  // Without link retries, live video needs its spare airtime for the backlog of fades.
-  unshed_s_ = allocation_.main_share < 1 || inputs.is_paced ? 0 : unshed_s_ + elapsed_s;
-  paused_s_ = is_paused ? paused_s_ + elapsed_s : 0;
-  const double full_floor =
-      std::min(std::min(1.0, unshed_s_ / kFloorDelaySeconds) * kFullBackfillFloorShare * inputs.main_bytes_per_second,
-               grant_.max_backfill_bytes_per_second.value_or(inputs.main_bytes_per_second));
-  const double current_floor =
-      allocation_.main_share < 1 ? (paused_s_ > kFloorDelaySeconds ? floor : 0) : std::max(floor, full_floor);
-  allocation_.is_backfill_at_floor = spare_rate < current_floor;
-  allocation_.backfill_bytes_per_second = std::max(spare_rate, current_floor);
+  latest_backfill_delay_s_ =
+      std::max(delay_s, to_seconds(std::max(inputs.own_delay, inputs.own_wait) - kMaxSpareOwnDelay));
+  allocation_.backfill_bytes_per_second =
+      backfill_controller_.update_rate(elapsed_s, {.backfill_delay = inputs.backfill_delay,
+                                                   .live_delay = from_seconds(live_delay_s),
+                                                   .total_delay = inputs.total_delay,
+                                                   .main_bytes_per_second = inputs.main_bytes_per_second,
+                                                   .max_bytes_per_second = grant_.max_backfill_bytes_per_second,
+                                                   .is_shedding = is_shedding,
+                                                   .is_paced = inputs.is_paced,
+                                                   .is_backfilling = inputs.is_backfilling});
 }
 
 double CameraAllocation::get_spare_share() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "allocation/backfill_rate_controller.h"
 #include "allocation/shortage_controller.h"
 #include "wire/camera_messages.h"
 
@@ -10,8 +11,6 @@ struct Allocation {
   // Of the main stream's duration. The substream and refresh keyframes are a floor, which needs no allocation.
   double main_share = 1;
   double backfill_bytes_per_second = 0;
-  // The backfill has only its floor, which must not wait for spare airtime.
-  bool is_backfill_at_floor = false;
 };
 
 // Derives a camera's Allocation from the queues on its route, and from its gateway's RateGrant.
@@ -25,8 +24,9 @@ class CameraAllocation {
     // All of the waits on the route.
     Duration total_delay{};
     Duration base_round_trip{};
-    // An upper bound on the wait of the camera's own blocks, whose bid may pass the queue.
+    // Beyond `base_round_trip`: the mean delay of the camera's confirmations, and the wait for the oldest missing one.
     Duration own_delay{};
+    Duration own_wait{};
     int watcher_count = 0;
     double main_bytes_per_second = 0;
     // The blocks are paced, which leaves less of their deadline for queues.
@@ -35,12 +35,12 @@ class CameraAllocation {
   };
 
   // `is_gateway_in_control` tells that the gateway's grants cover the queues that its cameras share.
-  explicit CameraAllocation(bool is_gateway_in_control);
+  explicit CameraAllocation(bool is_gateway_in_control) : is_gateway_in_control_(is_gateway_in_control) {}
 
   // For the primary gateway's feedback.
   void set_grant(MonotonicTime now, const RateGrant& grant);
   // For live blocks too.
-  void record_saved_bytes(std::uint64_t size_bytes) { saved_bytes_ += static_cast<double>(size_bytes); }
+  void record_saved_bytes(std::uint64_t size_bytes) { backfill_controller_.record_saved_bytes(size_bytes); }
   void update(MonotonicTime now, const Inputs& inputs);
 
   [[nodiscard]] const Allocation& get() const { return allocation_; }
@@ -50,27 +50,24 @@ class CameraAllocation {
   [[nodiscard]] double get_spare_share() const;
 
  private:
-  void update_backfill(double elapsed_s, const Inputs& inputs);
+  [[nodiscard]] double get_cpu_queue_delay_s(const Inputs& inputs) const;
+  void update_main_share(MonotonicTime now, const Inputs& inputs);
+  void update_spare_capacity(double elapsed_s, const Inputs& inputs);
 
   bool is_gateway_in_control_;
   ShortageController controller_;
+  BackfillRateController backfill_controller_;
   RateGrant grant_;
   MonotonicTime grant_time_ = kDistantPast;
   MonotonicTime update_time_ = kDistantPast;
   Duration queue_delay_{};
-  double latest_backfill_delay_s_ = 0;
-  // A starved relay reports its wait only now and then.
+  // These decay.
+  double peak_standing_delay_s_ = 0;
   double peak_cpu_delay_s_ = 0;
+  double peak_own_delay_s_ = 0;
+  double mean_total_delay_s_ = 0;
+  double latest_backfill_delay_s_ = 0;
   double mean_backfill_delay_s_ = 0;
-  double backfill_bytes_per_second_;
-  // For how long the backfill has met no queue beyond its target.
-  double queueless_s_ = 0;
-  // For how long live video has left it nothing.
-  double paused_s_ = 0;
-  // For how long the main stream has had its whole share.
-  double unshed_s_ = 0;
-  // Decays, and so measures a rate.
-  double saved_bytes_ = 0;
   Allocation allocation_;
 };
 

@@ -10,6 +10,7 @@ class ShortageController {
  public:
   void add_sample(MonotonicTime now, Duration delay, Duration target_delay);
   [[nodiscard]] double get_shortage() const;
+  [[nodiscard]] double get_error_s() const { return error_s_; }
 
  private:
   double integral_ = 0;

@@ -16,6 +16,8 @@ constexpr Duration kBurstInterval = 100ms;
 // While nothing is being saved, backfill only probes for the archive's return.
 constexpr Duration kMaxSaveInterval = 2500ms;
 constexpr Duration kProbeInterval = 5s;
+// After a boot or an outage, live video has a backlog, and the route's delays do not show it yet.
+constexpr Duration kResumeDelay = 500ms;
 
 }  // namespace
 
@@ -31,7 +33,9 @@ MonotonicTime BackfillSender::poll(MonotonicTime now) {
   const GatewayClient& client = uplink_.gateway_client;
   if (transfer_ && (client.has_failed(transfer_->gateway) || now - symbol_time_ > kMaxSymbolInterval))
     transfer_.reset();
+  if (!client.is_connected()) outage_time_ = now;
   if (spool_.get_size_bytes() == 0 || !client.is_connected()) return kNever;
+  if (now < outage_time_ + kResumeDelay) return outage_time_ + kResumeDelay;
   if (now - burst_time_ >= kBurstInterval) {
     const Duration elapsed = std::min(now - std::exchange(burst_time_, now), 2 * kBurstInterval);
     budget_bytes_ =
@@ -68,9 +72,7 @@ bool BackfillSender::start_transfer(MonotonicTime now) {
 }
 
 bool BackfillSender::send_symbols(MonotonicTime now, Transfer& transfer) {
-  // Behind a standing queue of live video, the lowest class would never be served.
-  const PacketClass packet_class{.kind = uplink_.allocation.get().is_backfill_at_floor ? PacketKind::kVideo
-                                                                                       : PacketKind::kBackfill};
+  const PacketClass packet_class{.kind = PacketKind::kBackfill, .priority = Priority::kEssential};
   const std::uint64_t previous_bytes = sent_bytes_;
   const double symbol_count = budget_bytes_ / static_cast<double>(transfer.outgoing.get_plan().symbol_size);
   transfer.outgoing.send_due_symbols(now, false, uplink_.make_sink(now, transfer.gateway, packet_class, sent_bytes_),

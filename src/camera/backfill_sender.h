@@ -35,6 +35,7 @@ class BackfillSender {
   std::optional<Transfer> transfer_;
   // A token bucket. A symbol may overdraw it.
   double budget_bytes_ = 0;
+  MonotonicTime outage_time_ = kDistantPast;
   MonotonicTime burst_time_ = kDistantPast;
   MonotonicTime symbol_time_ = kDistantPast;
   MonotonicTime save_time_ = kDistantPast;

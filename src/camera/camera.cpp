@@ -148,18 +148,18 @@ class Camera final : public Node {
     const LiveSender& sender = main_stream_.sender;
     // The wait for a route shows no overload.
     const Duration confirmation_wait = std::min(sender.get_confirmation_wait(now), now - outage_time_);
-    const Duration confirmation_delay =
-        std::max(sender.get_confirmation_delay(), has_reliable_feedback_ ? confirmation_wait : 0us);
-    uplink_.allocation.update(now, {.live_delay = to_delay(route.shortage.live),
-                                    .backfill_delay = to_delay(route.shortage.backfill),
-                                    .cpu_delay = route.cpu_delay,
-                                    .total_delay = route.price,
-                                    .base_round_trip = route.base_round_trip,
-                                    .own_delay = confirmation_delay - route.base_round_trip,
-                                    .watcher_count = client.get_watcher_count(now),
-                                    .main_bytes_per_second = measure_main_bytes_per_second(),
-                                    .is_paced = !has_reliable_feedback_,
-                                    .is_backfilling = store_.get_backfill().is_sending()});
+    uplink_.allocation.update(now,
+                              {.live_delay = to_delay(route.shortage.live),
+                               .backfill_delay = to_delay(route.shortage.backfill),
+                               .cpu_delay = route.cpu_delay,
+                               .total_delay = route.price,
+                               .base_round_trip = route.base_round_trip,
+                               .own_delay = sender.get_confirmation_delay() - route.base_round_trip,
+                               .own_wait = has_reliable_feedback_ ? confirmation_wait - route.base_round_trip : 0us,
+                               .watcher_count = client.get_watcher_count(now),
+                               .main_bytes_per_second = measure_main_bytes_per_second(),
+                               .is_paced = !has_reliable_feedback_,
+                               .is_backfilling = store_.get_backfill().is_sending()});
     uplink_.scheduler.set_conditions(
         now, {.main_share = uplink_.allocation.get().main_share,
               .queue_delay = to_delay(route.shortage.live),
@@ -170,6 +170,7 @@ class Camera final : public Node {
               .has_substream = is_substream_enabled_ && has_substream(now),
               .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
               .confirmation_wait = confirmation_wait,
+              .confirmation_delay = sender.get_confirmation_delay(),
               .picture_time = sender.get_picture_time(),
               .substream_picture_time = substream_ ? substream_->sender.get_picture_time() : kDistantPast});
   }

@@ -15,10 +15,10 @@ constexpr double kShareMemoryPerGop = 0.25;
 constexpr double kMinPrefixShare = 0.1;
 // No bid shortens a wait for the CPU.
 constexpr Duration kMaxFreezeCpuDelay = 80ms;
-// A block whose confirmation takes longer is late or overtaken, so the rest of its GOP is not worth sending. After the
-// second duration, viewers cannot even decode it.
+// A block whose confirmation takes longer is late or overtaken, so the rest of its GOP is seldom worth sending.
 constexpr Duration kMaxConfirmationWait = 1300ms;
-constexpr Duration kMaxRecoveryWait = kLiveDeadline + kBlockDuration;
+// On a long route, it must also exceed the usual wait by this much.
+constexpr Duration kMaxExcessWait = kBlockDuration;
 
 // The turns that would end first bid least, so that a sudden overload makes those late, and not all.
 constexpr Duration kTurnBidRange = 700ms;
@@ -112,10 +112,11 @@ std::optional<SendJob> SendScheduler::admit_main_frame(MonotonicTime now, Monoto
         (takes_turns() && share < turn_share_) || (is_overloaded && lacks_floor(now) && !job.prevents_long_freeze());
     credit_ = share >= 1 ? credit_ : std::fmod(credit_ + share, 1);
   }
-  // Without link retries, a confirmation is too often lost.
+  // Without link retries, a confirmation is too often lost. A wait for the CPU delays it as much as it does the block.
   const bool is_late =
-      has_reliable_feedback_ && is_overloaded && (is_congested() || lacks_cpu) && !is_keyframe &&
-      conditions_.confirmation_wait > (job.prevents_long_freeze() ? kMaxRecoveryWait : kMaxConfirmationWait);
+      has_reliable_feedback_ && is_overloaded && (is_congested() || (lacks_cpu && share < 1)) && !is_keyframe &&
+      !job.prevents_long_freeze() &&
+      conditions_.confirmation_wait > std::max(kMaxConfirmationWait, conditions_.confirmation_delay + kMaxExcessWait);
   is_shedding_ = is_shedding_ || is_late || mean_share_ < compute_required_share(capture_time);
   const std::optional<SendJob> refresh_job = is_keyframe ? admit_refresh_keyframe(now, capture_time) : std::nullopt;
   return refresh_job || is_shedding_ ? refresh_job : job;
@@ -144,7 +145,8 @@ std::optional<SendJob> SendScheduler::admit_refresh_keyframe(MonotonicTime now, 
 }
 
 PacketClass SendScheduler::classify_job(const SendJob& job) const {
-  const Priority main_priority = is_watched() ? Priority::kWatched : Priority::kNormal;
+  // Relays count the bids of normal video in full only once an overload lasts, which is too late for promise 5.
+  const Priority main_priority = is_watched() || job.prevents_long_freeze() ? Priority::kWatched : Priority::kNormal;
   Duration bid{};
   if (job.stale_picture_age) {
     bid = kMinRefreshBid + *job.stale_picture_age / 2;

@@ -47,8 +47,9 @@ class SendScheduler {
     bool has_substream = false;
     // 0 if unknown.
     Duration gop_duration{};
-    // LiveSender::get_confirmation_wait() and get_picture_time() of the main stream.
+    // LiveSender::get_confirmation_wait(), get_confirmation_delay() and get_picture_time() of the main stream.
     Duration confirmation_wait{};
+    Duration confirmation_delay{};
     MonotonicTime picture_time = kDistantPast;
     MonotonicTime substream_picture_time = kDistantPast;
   };

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kMaxVideoAge = 1500ms;
 // Nobody waits for backfill, and one missing packet voids its block. Its camera slows down long before this.
 constexpr Duration kMaxBackfillAge = 3s;
+// Essential backfill lets live video pass until it has waited this long at one node. With a strictly lower priority,
+// one busy relay would void nearly every block.
+constexpr Duration kBackfillYieldTime = 100ms;
 // Covers a series of long fades, and fits into a packet's age field.
 constexpr Duration kMaxLateVideoAge = 8s;
 // A status or sequence request that waits longer has no route, and soon a successor. Those of an outage would take a
@@ -33,8 +36,9 @@ bool is_backfill(const Packet& packet) { return packet.header.kind == PacketKind
 std::size_t count_delaying_bytes(const Packet& packet) { return is_backfill(packet) ? 0 : packet.get_airtime_bytes(); }
 
 // Watched video differs from the rest only by its bids. The other classes are further apart than any packet's age.
-MonotonicTime compute_rank(const Packet& packet, double bid_weight) {
+MonotonicTime compute_rank(const Packet& packet, MonotonicTime push_time, double bid_weight) {
   if (packet.header.kind == PacketKind::kManagementReply) return packet.origin_time + kManagementYieldTime;
+  if (is_backfill(packet) && packet.header.priority == Priority::kEssential) return push_time + kBackfillYieldTime;
   TrafficClass traffic_class = classify_packet(packet.header);
   if (traffic_class == TrafficClass::kWatched) traffic_class = TrafficClass::kLive;
   if (traffic_class != TrafficClass::kLive) bid_weight = 1;
@@ -68,7 +72,7 @@ void Scheduler::push(MonotonicTime now, PacketPointer packet) {
   ++packet_count_;
   airtime_bytes_ += count_delaying_bytes(*packet);
   if (is_backfill(*packet) && backfill_count_++ == 0) backfill_push_time_ = now;
-  const MonotonicTime rank = compute_rank(*packet, bid_weight_);
+  const MonotonicTime rank = compute_rank(*packet, now, bid_weight_);
   destination->heap.push_back({rank, arrival_count_++, std::move(packet), now});
   std::ranges::push_heap(destination->heap, is_later);
   if (packet_count_ > kCapacity) drop_last_packets(now);
@@ -105,7 +109,7 @@ void Scheduler::update_bid_weight() {
   const double weight = std::clamp(overload, kMinBidWeight, 1.0);
   if (std::exchange(bid_weight_, weight) == weight) return;
   for (Destination& destination : destinations_) {
-    for (Entry& entry : destination.heap) entry.rank = compute_rank(*entry.packet, weight);
+    for (Entry& entry : destination.heap) entry.rank = compute_rank(*entry.packet, entry.push_time, weight);
   }
 }
 

@@ -4,8 +4,12 @@
 
 #include <cmath>
 
+#include "allocation/mesh_capacity_estimator.h"
+
 namespace ridgeline {
 namespace {
+
+constexpr CameraAllocation::Inputs kStandingQueue{.live_delay = 1s, .total_delay = 1s};
 
 class CameraAllocationTest : public testing::Test {
  protected:
@@ -29,17 +33,44 @@ TEST_F(CameraAllocationTest, WaitsWithoutAStandingQueueCostNoShare) {
 }
 
 TEST_F(CameraAllocationTest, AStandingQueueLowersTheShareUntilItIsGone) {
-  EXPECT_LT(run_for(5s, {.live_delay = 1s}).main_share, 0.5);
+  EXPECT_LT(run_for(5s, kStandingQueue).main_share, 0.5);
   EXPECT_EQ(run_for(4s, {}).main_share, 1);
 }
 
 TEST_F(CameraAllocationTest, AWatchedCameraYieldsOnlyIfItsOwnBlocksWait) {
-  EXPECT_EQ(run_for(5s, {.live_delay = 1s, .own_delay = 100ms, .watcher_count = 1}).main_share, 1);
-  EXPECT_LT(run_for(5s, {.live_delay = 1s, .own_delay = 1200ms, .watcher_count = 1}).main_share, 0.5);
+  EXPECT_EQ(run_for(5s, {.live_delay = 1s, .total_delay = 1s, .own_delay = 100ms, .watcher_count = 1}).main_share, 1);
+  EXPECT_LT(run_for(5s, {.live_delay = 1s, .total_delay = 1s, .own_delay = 1200ms, .watcher_count = 1}).main_share,
+            0.5);
 }
 
 TEST_F(CameraAllocationTest, NoCameraIsSparedAWaitForTheCpu) {
-  EXPECT_EQ(run_for(100ms, {.cpu_delay = 200ms, .watcher_count = 255}).main_share, 0);
+  EXPECT_EQ(run_for(100ms, {.cpu_delay = 200ms, .own_wait = 1200ms, .watcher_count = 255}).main_share, 0);
+}
+
+TEST_F(CameraAllocationTest, APauseOfTheRelaysHostCostsNoShare) {
+  EXPECT_EQ(run_for(200ms, {.cpu_delay = 200ms, .own_delay = 200ms, .own_wait = 500ms}).main_share, 1);
+  EXPECT_EQ(run_for(200ms, {.own_delay = 300ms}).main_share, 1);
+}
+
+TEST_F(CameraAllocationTest, ReportsAWaitForTheCpuOnlyIfItRaisesThePrice) {
+  run_for(1s, {.cpu_delay = 60ms, .total_delay = 1ms});
+  EXPECT_LT(allocation.get_queue_delay(), 20ms);
+  run_for(1s, {.cpu_delay = 60ms, .total_delay = 100ms});
+  EXPECT_GT(allocation.get_queue_delay(), 2 * kTargetQueueDelay);
+}
+
+TEST_F(CameraAllocationTest, TheDrainingBacklogOfAFadeCostsNoShare) {
+  allocation.set_grant(now, {});
+  for (Duration delay = 200ms; delay <= 1s; delay += 200ms) run_for(100ms, {.total_delay = delay});
+  run_for(500ms, {.total_delay = 1s});
+  for (Duration delay = 850ms; delay > 0ms; delay -= 150ms)
+    EXPECT_EQ(run_for(100ms, {.live_delay = delay, .total_delay = delay}).main_share, 1);
+}
+
+TEST_F(CameraAllocationTest, ReportsTheWholeRoutesDelayIfAQueueStandsNowAndThen) {
+  run_for(100ms, {.live_delay = 50ms, .total_delay = 300ms});
+  run_for(1s, {.total_delay = 300ms});
+  EXPECT_NEAR(to_milliseconds(allocation.get_queue_delay()), 300, 1);
 }
 
 TEST_F(CameraAllocationTest, AGrantExpires) {
@@ -59,16 +90,15 @@ TEST_F(CameraAllocationTest, BackfillExceedsTheBitrateOnlyWhileItIsSaved) {
 }
 
 TEST_F(CameraAllocationTest, BackfillPausesInAShortageAndThenHasItsFloor) {
-  EXPECT_EQ(run_for(5s, {.live_delay = 1s}).backfill_bytes_per_second, 0);
-  const Allocation starved = run_for(10s, {.live_delay = 1s});
-  EXPECT_TRUE(starved.is_backfill_at_floor);
-  EXPECT_EQ(starved.backfill_bytes_per_second, 2000);
+  EXPECT_EQ(run_for(5s, kStandingQueue).backfill_bytes_per_second, 0);
+  EXPECT_EQ(run_for(10s, kStandingQueue).backfill_bytes_per_second, 2000);
   EXPECT_GT(run_for(6s, {}).backfill_bytes_per_second, 50'000);
 }
 
 TEST_F(CameraAllocationTest, EveryDelayLowersTheSpareShare) {
-  for (const CameraAllocation::Inputs& inputs :
-       {CameraAllocation::Inputs{.live_delay = 50ms}, {.backfill_delay = 100ms}, {.cpu_delay = 10ms}}) {
+  for (const CameraAllocation::Inputs& inputs : {CameraAllocation::Inputs{.live_delay = 50ms, .total_delay = 50ms},
+                                                 {.backfill_delay = 100ms},
+                                                 {.cpu_delay = 10ms}}) {
     run_for(60s, {});
     EXPECT_GT(allocation.get_spare_share(), 0.99);
     run_for(20s, inputs);

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <deque>
 
+#include "allocation/camera_allocation.h"
+
 namespace ridgeline {
 namespace {
 
@@ -21,8 +23,12 @@ class RateAllocatorTest : public testing::Test {
       for (CameraId id = 0; id < camera_count; ++id) {
         const int watcher_count = id < watched_count ? 1 : 0;
         const Duration delay = id < bypass_count ? 0us : get_delay();
-        allocator.set_camera(now_, id, {{kMainRate, kFloorRate, delay}, watcher_count, /*has_backlog=*/id < 2});
-        offered += std::lerp(kFloorRate, kMainRate, get_share(watcher_count));
+        CameraAllocation& camera = cameras_.try_emplace(id, /*is_gateway_in_control=*/true).first->second;
+        camera.set_grant(now_, allocator.get_grant());
+        camera.update(now_, {.live_delay = delay, .total_delay = delay, .watcher_count = watcher_count});
+        allocator.set_camera(
+            now_, id, {{kMainRate, kFloorRate, camera.get_queue_delay()}, watcher_count, /*has_backlog=*/id < 2});
+        offered += std::lerp(kFloorRate, kMainRate, camera.get().main_share);
       }
       recent_offers_.push_back(offered);
       if (std::ssize(recent_offers_) > 2s / kStep) recent_offers_.pop_front();
@@ -63,6 +69,7 @@ class RateAllocatorTest : public testing::Test {
  private:
   MonotonicTime now_{100s};
   double queue_bytes_ = 0;
+  std::map<CameraId, CameraAllocation> cameras_;
   std::deque<double> recent_offers_;
 };
 
@@ -70,8 +77,8 @@ TEST_F(RateAllocatorTest, FillsTheMeshAndKeepsItsQueueShort) {
   capacity = 55 * kMainRate;
   run_for(30s);
   EXPECT_NEAR(measure_mean_share(), 0.5, 0.04);
-  EXPECT_LT(mean_delay, 2 * kTargetQueueDelay);
-  EXPECT_LT(max_delay, 1s);
+  EXPECT_LT(mean_delay, 340ms);
+  EXPECT_LT(max_delay, 400ms);
 }
 
 TEST_F(RateAllocatorTest, WatchedCamerasYieldOnlyAfterAllOthers) {

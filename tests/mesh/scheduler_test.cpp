@@ -80,6 +80,15 @@ TEST(SchedulerTest, MainVideoExpiresSoonerThanEssentialVideoThatIsAheadOfIt) {
   }
 }
 
+TEST(SchedulerTest, EssentialBackfillPassesOnlyMuchLaterVideo) {
+  const PacketPointer backfill =
+      make_test_packet({.kind = PacketKind::kBackfill, .priority = Priority::kEssential}, 1s);
+  const std::vector<PacketPointer> expected = {make_test_packet({}, -50ms), backfill, make_test_packet({}, -200ms)};
+  Scheduler scheduler;
+  for (const std::size_t index : {1, 2, 0}) scheduler.push(kNow, expected[index]);
+  for (const PacketPointer& packet : expected) EXPECT_EQ(scheduler.pop(0), packet);
+}
+
 TEST(SchedulerTest, BackfillAddsNothingToTheDelay) {
   Scheduler scheduler;
   scheduler.record_batch(kNow, kBytesPerSecond);

@@ -43,8 +43,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
         is_repair_enabled_(config.protocol.link_retry_limit != 0),
         mesh_(context, config, [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
         decoder_(context, *this, /*awaits_late_symbols=*/!is_repair_enabled_),
-        allocator_(parse_switches(config.protocol).allocation == Switches::Allocation::kGateway,
-                   /*is_paced=*/config.protocol.link_retry_limit >= 0) {}
+        allocator_(parse_switches(config.protocol).allocation == Switches::Allocation::kGateway) {}
 
   void set_mesh_keys(const MeshKeys& keys) override { mesh_.set_mesh_keys(keys); }
 
@@ -196,7 +195,11 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     const PacketHeader& header = frame.header;
     const bool is_symbol = header.kind == PacketKind::kVideo || header.kind == PacketKind::kBackfill;
     if (is_symbol && header.endpoint.role == Role::kCamera && header.endpoint.index < needs_early_frames_.size()) {
-      if (header.kind == PacketKind::kVideo) allocator_.record_live_bytes(frame.payload.size());
+      if (header.kind == PacketKind::kVideo) {
+        allocator_.record_live_bytes(frame.payload.size());
+      } else {
+        allocator_.record_backfill_bytes(frame.payload.size());
+      }
       return decoder_.add_symbol(now, frame, needs_early_frames_[header.endpoint.index]);
     }
     Camera* const camera = header.endpoint.role == Role::kCamera ? find_camera(header.endpoint.index) : nullptr;
