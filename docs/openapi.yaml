@@ -191,6 +191,62 @@ paths:
               schema: {type: object, properties: {presets: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/cameras/{id}/patrol:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    put:
+      operationId: setPatrol
+      summary: Replace the camera's tour; no stops end it (operator role)
+      description: A camera node that is dark gets it when it returns.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [stops]
+              additionalProperties: false
+              properties:
+                stops:
+                  type: array
+                  maxItems: 24
+                  items:
+                    type: object
+                    required: [bearing_deg, tilt_deg, field_of_view_deg]
+                    properties: {bearing_deg: {type: number}, tilt_deg: {type: number}, field_of_view_deg: {type: number}}
+                dwell_s: {type: integer, minimum: 5, maximum: 3600, default: 15, description: Includes the turn.}
+                resume_s: {type: integer, minimum: 0, maximum: 86400, default: 120, description: After an operator's hold.}
+            example: {stops: [{bearing_deg: 0, tilt_deg: 0, field_of_view_deg: 60}]}
+      responses:
+        "200": {$ref: "#/components/responses/Patrol"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getPatrol
+      summary: Describe the camera's tour
+      responses:
+        "200": {$ref: "#/components/responses/Patrol"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/cameras/{id}/patrol.jpg:
+    parameters: [$ref: "#/components/parameters/CameraId"]
+    get:
+      operationId: getPatrolPicture
+      summary: Get a stop's latest picture among its `visits`, or no_footage if the camera was elsewhere
+      parameters:
+        - {name: stop, in: query, description: Its index., schema: {type: integer, minimum: 0, default: 0}}
+        - name: at
+          in: query
+          description: Only this visit. Earlier ones than those listed are whole tours apart.
+          schema: {$ref: "#/components/schemas/Time"}
+      responses:
+        "200":
+          description: The picture
+          headers:
+            Ridgeline-Capture-Time: {schema: {$ref: "#/components/schemas/Time"}}
+            Ridgeline-Pose: {schema: {type: string}}
+          content:
+            image/jpeg: {schema: {type: string, format: binary}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/cameras/{id}/live.ts:
     parameters: [$ref: "#/components/parameters/CameraId"]
     get:
@@ -1157,6 +1213,25 @@ components:
       description: The incident
       content:
         application/json: {schema: {$ref: "#/components/schemas/IncidentWithChanges"}}
+    Patrol:
+      description: The tour
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              dwell_s: {type: integer}
+              resume_s: {type: integer}
+              applied: {type: boolean, description: The camera node has confirmed it.}
+              stops:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    bearing_deg: {type: number}
+                    tilt_deg: {type: number}
+                    field_of_view_deg: {type: number}
+                    visits: {type: array, description: "The last 12 that were due, newest first.", items: {$ref: "#/components/schemas/Time"}}
     Mask:
       description: The mask
       content:
@@ -1445,6 +1520,7 @@ components:
         pose: {$ref: "#/components/schemas/Pose"}
         holder: {type: string, nullable: true, description: The only operator who can steer now.}
         error: {type: string, nullable: true, description: Why the pose is unknown.}
+        patrol: {type: string, enum: ["off", touring, yielding, on_incident]}
     Site:
       type: object
       properties:

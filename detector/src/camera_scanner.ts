@@ -20,6 +20,12 @@ export interface ScanOptions {
   shardCount: number;
 }
 
+interface Camera {
+  id: number;
+  live: boolean;
+  steering: { patrol: string } | null;
+}
+
 const isRefusal = (error: unknown): boolean =>
   error instanceof ApiError && ["unauthorized", "forbidden"].includes(error.code);
 
@@ -28,6 +34,8 @@ export class CameraScanner {
   /** Of the last pass. */
   private counts?: { analyzed_count: number; failed_count: number };
   private reportTimeMs = -Infinity;
+  /** By camera. */
+  private readonly scannedVisits = new Map<number, (string | undefined)[]>();
   /** By subject, so that a lasting failure is logged once. */
   private readonly failures = new Map<string, string>();
 
@@ -52,13 +60,13 @@ export class CameraScanner {
   private async scanCameras(): Promise<void> {
     const { shardIndex, shardCount } = this.options;
     const { body } = await this.client.sendRequest("cameras");
-    const { cameras } = JSON.parse(body.toString()) as { cameras: { id: number; live: boolean }[] };
+    const { cameras } = JSON.parse(body.toString()) as { cameras: Camera[] };
     const own = cameras.filter(({ id }) => id % shardCount === shardIndex);
     const remaining = own.filter(({ live }) => live).values();
     let analyzedCount = 0;
     const scanRemaining = async (): Promise<void> => {
-      for (const { id } of remaining) {
-        if (!(await this.tryAction(`camera ${id}`, () => this.scanCamera(id)))) continue;
+      for (const camera of remaining) {
+        if (!(await this.tryAction(`camera ${camera.id}`, () => this.scanCamera(camera)))) continue;
         ++analyzedCount;
         if (performance.now() - this.reportTimeMs > MAX_REPORT_INTERVAL_MS) await this.sendReport();
       }
@@ -69,11 +77,24 @@ export class CameraScanner {
     if (analyzedCount > 0) await this.sendReport();
   }
 
-  private async scanCamera(camera: number): Promise<void> {
+  private async scanCamera({ id, steering }: Camera): Promise<void> {
+    if (steering?.patrol !== "touring") return this.scanPicture(id, `snapshot.jpg?width=${this.model.input.width}`);
+    // Snapshots at a fixed interval could miss the same stops in every tour.
+    const { body } = await this.client.sendRequest(`cameras/${id}/patrol`);
+    const { stops } = JSON.parse(body.toString()) as { stops: { visits: string[] }[] };
+    const visits = stops.map((stop) => stop.visits[0]);
+    for (const [index, time] of visits.entries()) {
+      if (this.scannedVisits.get(id)?.includes(time)) continue;
+      await this.scanPicture(id, `patrol.jpg?stop=${index}&at=${time}`).catch((error: unknown) => {
+        if (!(error instanceof ApiError && error.code === "no_footage")) throw error;
+      });
+    }
+    this.scannedVisits.set(id, visits);
+  }
+
+  private async scanPicture(camera: number, path: string): Promise<void> {
     const { minScore, labels } = this.options;
-    const { headers, body } = await this.client.sendRequest(
-      `cameras/${camera}/snapshot.jpg?width=${this.model.input.width}`,
-    );
+    const { headers, body } = await this.client.sendRequest(`cameras/${camera}/${path}`);
     const { findings, aspectRatio } = await this.model.findObjects(body, minScore, (index) => Boolean(labels[index]));
     for (const { box, score, classIndex } of findings) {
       const label = labels[classIndex];

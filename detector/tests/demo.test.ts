@@ -53,6 +53,14 @@ describe("the detector and the demo", () => {
     const { latitude_deg, longitude_deg } = incidents[0].position;
     assert.ok(Math.hypot(latitude_deg - 44.1347, longitude_deg + 121.7626) < 0.01, `${latitude_deg}, ${longitude_deg}`);
 
+    // Camera 3 sees the smoke from only one of these, and never from its first direction.
+    const stops = [310, 340].map((bearing_deg) => ({ bearing_deg, tilt_deg: 0, field_of_view_deg: 30 }));
+    await cluster.callApi("cameras/3/patrol", { method: "PUT", body: JSON.stringify({ stops, dwell_s: 8 }) });
+    await waitUntil(
+      "the patrol has found the smoke, and stays on it",
+      async () => (await callApi("cameras/3")).steering.patrol === "on_incident",
+    );
+
     // The demo would restart a killed one, and so hide a detector that only waits.
     cluster.pauseNodes("gateway:0");
     const pauseTimeMs = Date.now();

@@ -115,7 +115,8 @@ class Camera final : public Node {
          .is_source_waiting = source_cause == GapCause::kSourceDamaged || source_cause == GapCause::kWaitingForKeyframe,
          .is_watched = uplink_.gateway_client.is_watched(now),
          .has_late_block = uplink_.gateway_client.is_connected() &&
-                           now - main_stream_.sender.find_break_time(now).value_or(now) > kMaxCatchUpAge});
+                           now - main_stream_.sender.find_break_time(now).value_or(now) > kMaxCatchUpAge,
+         .utc = store_.get_utc(now)});
   }
 
   void handle_packet(MonotonicTime now, const DataFrame& frame) {

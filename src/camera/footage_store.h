@@ -40,6 +40,10 @@ class FootageStore {
 
   // 0 until a gateway has granted one.
   [[nodiscard]] std::uint32_t get_epoch() const { return boot_epochs_.empty() ? 0 : boot_epochs_.back(); }
+  // The date of a frame that is captured at `now`.
+  [[nodiscard]] UtcTime get_utc(MonotonicTime now) const {
+    return get_epoch() == 0 ? get_provisional_time(now) : utc_anchor_.convert(now);
+  }
   [[nodiscard]] const Spool& get_spool() const { return spool_; }
   [[nodiscard]] const BackfillSender& get_backfill() const { return backfill_; }
   // Includes the losses that earlier boots could not report.

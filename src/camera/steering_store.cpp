@@ -7,6 +7,7 @@ namespace {
 
 constexpr const char* kHistoryFileName = "steering";
 constexpr const char* kStalePositionFileName = "stale-position";
+constexpr const char* kPatrolFileName = "patrol";
 constexpr Duration kDiskPollInterval = 20ms;
 
 // Empty if the file is absent or unreadable.
@@ -28,6 +29,9 @@ SteeringStore::SteeringStore(const NodeContext& context, SteeringController& con
   }
   stale_position_ = parse_stale_position(read_file(file_system_, kStalePositionFileName)).value_or(StalePosition{});
   controller.get_position_verifier().restore_stale_position(stale_position_);
+  controller.get_patrol().set_orders(
+      parse_patrol_orders(read_file(file_system_, kPatrolFileName)).value_or(PatrolOrders{}));
+  patrol_id_ = controller.get_patrol().get_orders().id;
 }
 
 MonotonicTime SteeringStore::poll(MonotonicTime now) {
@@ -47,6 +51,8 @@ MonotonicTime SteeringStore::poll(MonotonicTime now) {
   if (std::exchange(stale_position_, stale_position) != stale_position) {
     write_file(kStalePositionFileName, encode_stale_position(stale_position));
   }
+  const PatrolOrders& orders = controller_.get_patrol().get_orders();
+  if (std::exchange(patrol_id_, orders.id) != orders.id) write_file(kPatrolFileName, encode_patrol_orders(orders));
   return disk_.is_idle() ? kNever : now + kDiskPollInterval;
 }
 

@@ -23,6 +23,7 @@ class SteeringStore {
   SteeringController& controller_;
   // As last written.
   StalePosition stale_position_;
+  std::uint64_t patrol_id_ = 0;
   OrderedDiskQueue disk_;
 };
 

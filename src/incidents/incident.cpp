@@ -70,6 +70,10 @@ std::optional<Incident> build_incident(IncidentId id, std::span<const IncidentRe
   std::ranges::sort(incident.changes, {}, [](const IncidentChange& entry) { return std::pair(entry.time, entry.id); });
   incident.revision = incident.sightings.size() + incident.changes.size();
 
+  // A dispatcher's report keeps its first camera, and so its name, when detections join it.
+  if (!incident.changes.empty() && incident.changes.front().id == id) {
+    for (const CameraId camera : incident.changes.front().added_cameras) add_camera(incident, camera);
+  }
   for (const Sighting& sighting : incident.sightings) {
     add_camera(incident, sighting.first.camera);
     incident.start_time = std::min(incident.start_time, sighting.first.time);

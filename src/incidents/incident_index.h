@@ -33,7 +33,7 @@ class IncidentIndex {
   // The stored form of the record that has the key of `prototype`. Null if there is none.
   [[nodiscard]] TableRecordPointer find_stored_record(const IncidentRecord& prototype) const;
   [[nodiscard]] std::vector<TableRecordPointer> list_stored_records(IncidentId incident) const;
-  // `Record` is Mask, ShareLink or DetectorReport.
+  // `Record` is Mask, ShareLink, DetectorReport or CameraPatrol.
   template <typename Record>
   [[nodiscard]] std::optional<Record> find_record(const Record& prototype) const {
     const auto entry = entries_.find(make_record_key(prototype));

@@ -38,6 +38,9 @@ KeyAndVersion identify_record(const ShareLink& link) { return {fmt::format("link
 KeyAndVersion identify_record(const DetectorReport& report) {
   return {"detector/" + report.name, convert_to_version(report.time)};
 }
+KeyAndVersion identify_record(const CameraPatrol& patrol) {
+  return {fmt::format("patrol/{}", patrol.camera), convert_to_version(patrol.time)};
+}
 
 KeyAndVersion identify_any_record(const IncidentRecord& record) {
   return std::visit([](const auto& content) { return identify_record(content); }, record);

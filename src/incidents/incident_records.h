@@ -9,6 +9,7 @@
 #include "core/ids.h"
 #include "replication/table_record.h"
 #include "sites/site.h"
+#include "steering/patrol_plan.h"
 
 namespace ridgeline {
 
@@ -142,8 +143,15 @@ struct DetectorReport {
   bool is_removed = false;
 };
 
-using IncidentRecord =
-    std::variant<Sighting, IncidentChange, IncidentHold, WebhookDelivery, Mask, ShareLink, DetectorReport>;
+struct CameraPatrol {
+  CameraId camera = 0;
+  // When an operator set it.
+  UtcTime time;
+  PatrolPlan plan;
+};
+
+using IncidentRecord = std::variant<Sighting, IncidentChange, IncidentHold, WebhookDelivery, Mask, ShareLink,
+                                    DetectorReport, CameraPatrol>;
 
 // The keys of an incident's records all start with this.
 std::string make_incident_prefix(IncidentId incident);

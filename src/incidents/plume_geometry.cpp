@@ -44,6 +44,10 @@ bool is_possible_distance(const Sighting& sighting, double distance_m) {
 
 }  // namespace
 
+double compute_bearing_deg(GeographicPosition from, GeographicPosition to) {
+  return std::fmod(compute_course(from, to).bearing_deg + 360, 360);
+}
+
 Extent compute_extent(const Box& box, const std::optional<Pose>& pose, double aspect_ratio) {
   const Pose view = pose.value_or(kNominalPose);
   const auto get_direction = [&](double x, double y) {

@@ -21,6 +21,8 @@ struct Crossing {
   std::array<double, 2> distances_m{};
 };
 
+// In [0, 360).
+double compute_bearing_deg(GeographicPosition from, GeographicPosition to);
 // `aspect_ratio` is the picture's width divided by its height.
 Extent compute_extent(const Box& box, const std::optional<Pose>& pose, double aspect_ratio);
 // The standard deviation of the direction of a plume's source, which may be anywhere along its base.

@@ -33,6 +33,10 @@ class PtzDriver {
 
   // poll() passes on one result for it, unless it requests a keyframe.
   void enqueue_command(const SteeringCommand& command) { queue_.push_back(command); }
+  // Returns false, and the result follows, unless the command is still queued.
+  bool cancel_command(CommandId id) {
+    return std::erase_if(queue_, [&](const SteeringCommand& command) { return command.id == id; }) > 0;
+  }
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
 

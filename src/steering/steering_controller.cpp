@@ -9,11 +9,16 @@ namespace {
 
 // Reports are not acked. Their interval doubles from the minimum after each change.
 constexpr Duration kMinReportInterval = 100ms;
+// A tour never ends, and each report goes to every gateway.
+constexpr Duration kMinTouringReportInterval = 2s;
 constexpr Duration kMaxReportInterval = 5s;
 constexpr std::size_t kMaxClientCount = 1024;
 constexpr Duration kMinClientRetention = 60s;
 // Exceeds SteeringRouter::kResultTimeout.
 constexpr Duration kMinAnonymousRetention = 5s;
+// No client's: their IDs are hashes, and only an anonymous one has this sequence.
+constexpr CommandId kPatrolCommandId{0, kAnonymousSequence};
+constexpr Duration kPatrolAimLifetime = 3s;
 
 }  // namespace
 
@@ -34,6 +39,10 @@ std::unique_ptr<VideoSource> SteeringController::attach_source(std::unique_ptr<V
 void SteeringController::handle_packet(MonotonicTime now, GatewayId gateway, ByteView payload) {
   const std::optional<SteeringCommand> command = cipher_.open_command(nonce_.sender_boot_id, payload);
   if (!command) return;
+  if (command->patrol) {
+    if (now < command->expiry_time) patrol_.set_orders(*command->patrol);
+    return;
+  }
   if (command->action == PtzAction::kRequestKeyframe) {
     if (now < command->expiry_time) request_keyframe(now);
     return;
@@ -58,6 +67,25 @@ void SteeringController::request_keyframe(MonotonicTime now) {
   driver_.enqueue_command({.action = PtzAction::kRequestKeyframe});
 }
 
+MonotonicTime SteeringController::poll_patrol(MonotonicTime now) {
+  if (is_patrol_aim_pending_) return kNever;
+  if (const std::optional<Pose> target = patrol_.take_target(now, conditions_.utc)) {
+    is_patrol_aim_pending_ = true;
+    needs_stop_keyframe_ = false;
+    driver_.enqueue_command({.id = kPatrolCommandId,
+                             .action = PtzAction::kAim,
+                             .target = {target->bearing_deg, target->tilt_deg, target->field_of_view_deg},
+                             .expiry_time = now + kPatrolAimLifetime});
+  }
+  // A stop's picture is a keyframe, and a long GOP may have none before the next turn.
+  const std::optional<Pose> pose = needs_stop_keyframe_ ? driver_.find_recent_pose(now) : std::nullopt;
+  if (pose && !pose->is_moving) {
+    needs_stop_keyframe_ = false;
+    request_keyframe(now);
+  }
+  return patrol_.get_deadline(now, conditions_.utc);
+}
+
 void SteeringController::accept_command(MonotonicTime now, GatewayId gateway, const SteeringCommand& command) {
   clients_[command.id.client] = {command.id.sequence, now, gateway};
   has_new_history_ = true;
@@ -68,11 +96,19 @@ void SteeringController::accept_command(MonotonicTime now, GatewayId gateway, co
     }
     holder_ = command.operator_name;
     lease_end_time_ = command.ends_lease ? now : now + kLeaseDuration;
+    patrol_.yield_to_operator(lease_end_time_);
+    is_patrol_aim_pending_ = is_patrol_aim_pending_ && !driver_.cancel_command(kPatrolCommandId);
   }
   driver_.enqueue_command(command);
 }
 
 void SteeringController::handle_result(MonotonicTime now, const SteeringResult& result) {
+  if (result.id == kPatrolCommandId) {
+    is_patrol_aim_pending_ = false;
+    needs_stop_keyframe_ = result.outcome == SteeringOutcome::kApplied;
+    if (!needs_stop_keyframe_) patrol_.record_failure(now);
+    return;
+  }
   const auto match = clients_.find(result.id.client);
   if (match == clients_.end()) return;
   Client& client = match->second;
@@ -100,12 +136,19 @@ MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& cond
   if (conditions.is_watched && (conditions.is_shedding || conditions.is_source_waiting || conditions.has_late_block))
     request_keyframe(now);
   // Video proves the password. Trying a wrong one here as well would double the failed logins, and lock the camera.
-  const MonotonicTime deadline = has_video_ ? driver_.poll(now) : kNever;
+  MonotonicTime deadline = kNever;
+  if (has_video_) {
+    deadline = poll_patrol(now);
+    deadline = std::min(deadline, driver_.poll(now));
+  }
   if (!conditions.primary || conditions.epoch == 0) return deadline;
 
   SteeringState state = get_state(now);
   if (state != reported_state_ || conditions.primary != previous.primary || conditions.epoch != previous.epoch) {
-    report_interval_ = kMinReportInterval;
+    const bool is_routine = state.patrol_mode == PatrolMode::kTouring &&
+                            state.patrol_mode == reported_state_.patrol_mode &&
+                            state.patrol_id == reported_state_.patrol_id && conditions.primary == previous.primary;
+    report_interval_ = is_routine ? std::min(report_interval_, kMinTouringReportInterval) : kMinReportInterval;
   }
   if (now >= report_time_ + report_interval_) {
     send_report(now, *conditions.primary, std::nullopt);
@@ -125,6 +168,7 @@ void SteeringController::restore_history(MonotonicTime now, UtcTime utc, const S
   if (remaining_lease <= 0s || remaining_lease > kLeaseDuration) return;
   holder_ = history.holder;
   lease_end_time_ = now + remaining_lease;
+  patrol_.yield_to_operator(lease_end_time_);
 }
 
 SteeringHistory SteeringController::take_history(MonotonicTime now, UtcTime utc) {
@@ -143,7 +187,8 @@ SteeringHistory SteeringController::take_history(MonotonicTime now, UtcTime utc)
 }
 
 SteeringState SteeringController::get_state(MonotonicTime now) const {
-  return {driver_.find_recent_pose(now), driver_.get_position_error(now), now < lease_end_time_ ? holder_ : ""};
+  return {driver_.find_recent_pose(now), driver_.get_position_error(now), now < lease_end_time_ ? holder_ : "",
+          patrol_.get_mode(now), patrol_.get_orders().id};
 }
 
 void SteeringController::send_report(MonotonicTime now, GatewayId gateway,

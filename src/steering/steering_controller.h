@@ -1,6 +1,7 @@
 #pragma once
 
 #include "media/video_source.h"
+#include "steering/patrol.h"
 #include "steering/ptz_driver.h"
 
 namespace ridgeline {
@@ -27,6 +28,8 @@ class SteeringController {
     bool is_watched = false;
     // A block of the current GOP has missed its deadline for good.
     bool has_late_block = false;
+    // The date that the node gives its footage now.
+    UtcTime utc;
   };
 
   SteeringController(const SteeringCipher& cipher, BootId boot_id, PtzCamera camera, PacketSender send_packet);
@@ -46,6 +49,7 @@ class SteeringController {
   [[nodiscard]] bool has_new_history() const { return has_new_history_; }
   SteeringHistory take_history(MonotonicTime now, UtcTime utc);
   [[nodiscard]] PositionVerifier& get_position_verifier() { return driver_.get_verifier(); }
+  [[nodiscard]] Patrol& get_patrol() { return patrol_; }
 
  private:
   // A client's last accepted command.
@@ -58,6 +62,8 @@ class SteeringController {
   };
 
   void request_keyframe(MonotonicTime now);
+  // Returns when to call again.
+  MonotonicTime poll_patrol(MonotonicTime now);
   void accept_command(MonotonicTime now, GatewayId gateway, const SteeringCommand& command);
   void handle_result(MonotonicTime now, const SteeringResult& result);
   // Returns false if the table is full of clients that may still retransmit.
@@ -69,6 +75,10 @@ class SteeringController {
   SealNonce nonce_;
   PacketSender send_packet_;
   PtzDriver driver_;
+  Patrol patrol_;
+  // The driver has yet to answer the patrol's last aim.
+  bool is_patrol_aim_pending_ = false;
+  bool needs_stop_keyframe_ = false;
   Conditions conditions_;
   bool has_video_ = false;
   bool has_new_history_ = false;

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "core/wired_network.h"
+#include "steering/patrol_plan.h"
 #include "steering/position_verifier.h"
 #include "wire/sealing.h"
 
@@ -49,6 +50,8 @@ struct SteeringCommand {
   bool ends_lease = false;
   // On the camera node's clock.
   MonotonicTime expiry_time;
+  // If set, the command only replaces the orders, and has no result.
+  std::optional<PatrolOrders> patrol;
 };
 
 enum class SteeringOutcome : std::uint8_t {
@@ -81,6 +84,9 @@ struct SteeringState {
   std::string error;
   // The operator who has the lease, or empty.
   std::string holder;
+  PatrolMode patrol_mode = PatrolMode::kOff;
+  // PatrolOrders::id.
+  std::uint64_t patrol_id = 0;
   bool operator==(const SteeringState&) const = default;
 };
 
@@ -139,6 +145,9 @@ struct SteeringCipher {
 
 Bytes encode_steering_history(const SteeringHistory& history);
 std::optional<SteeringHistory> parse_steering_history(const Bytes& bytes);
+
+Bytes encode_patrol_orders(const PatrolOrders& orders);
+std::optional<PatrolOrders> parse_patrol_orders(const Bytes& bytes);
 
 Bytes encode_stale_position(const StalePosition& stale);
 std::optional<StalePosition> parse_stale_position(const Bytes& bytes);

@@ -17,6 +17,9 @@ constexpr Duration kReportTimeout = 20s;
 constexpr Duration kFirstReportTimeout = 3s;
 // Commands have the mesh's highest priority, so a client must not be able to send many.
 constexpr std::ptrdiff_t kMaxRequestsPerCamera = 32;
+// The camera's next report repeats orders that were lost.
+constexpr int kPatrolOrderCopyCount = 2;
+constexpr Duration kPatrolOrderLifetime = 4s;
 
 }  // namespace
 
@@ -45,6 +48,32 @@ void SteeringRouter::submit_command(MonotonicTime now, CameraId camera, const St
   }
   // A command that has expired is sent too, because it may repeat one that was applied.
   requests_.push_back({camera, boot_id, command, now, now - age + kCommandLifetime, now, std::move(on_reply)});
+}
+
+void SteeringRouter::set_patrol_orders(MonotonicTime now, std::map<CameraId, PatrolOrders> orders) {
+  std::swap(patrol_orders_, orders);
+  for (const auto& [camera, entry] : patrol_orders_) {
+    const auto previous = orders.find(camera);
+    if (previous == orders.end() || previous->second.id != entry.id) send_patrol_orders(now, camera);
+  }
+}
+
+bool SteeringRouter::has_applied_plan(CameraId camera, const PatrolPlan& plan) const {
+  const auto orders = patrol_orders_.find(camera);
+  const auto entry = cameras_.find(camera);
+  if (orders == patrol_orders_.end()) return plan.stops.empty();
+  return orders->second.plan == plan && entry != cameras_.end() &&
+         entry->second.report.state.patrol_id == orders->second.id;
+}
+
+void SteeringRouter::send_patrol_orders(MonotonicTime now, CameraId id) {
+  const auto orders = patrol_orders_.find(id);
+  const auto entry = cameras_.find(id);
+  if (orders == patrol_orders_.end() || entry == cameras_.end()) return;
+  const Camera& camera = entry->second;
+  if (!camera.is_steerable() || camera.gateway != self_ || camera.report.state.patrol_id == orders->second.id) return;
+  Request request{id, camera.nonce.sender_boot_id, {.patrol = orders->second}, now, now + kPatrolOrderLifetime};
+  for (int index = 0; index < kPatrolOrderCopyCount; ++index) send_command(now, request);
 }
 
 void SteeringRouter::handle_camera_packet(MonotonicTime now, CameraId camera, ByteView payload) {
@@ -126,6 +155,7 @@ void SteeringRouter::handle_report(MonotonicTime now, GatewayId gateway, Forward
     camera.arrival_time = now - forwarded.age;
     camera.gateway = gateway;
     camera.clock.add_sample(report.camera_time, camera.arrival_time);
+    send_patrol_orders(now, key->first);
   }
   if (!report.result) return;
   camera.command_log.add_result(nonce.sender_boot_id, *report.result);

@@ -38,6 +38,9 @@ class SteeringRouter {
   // `age` is the time since the client sent the command.
   void submit_command(MonotonicTime now, CameraId camera, const SteeringCommand& command, ReplyHandler on_reply,
                       Duration age = {});
+  // Each is sent by the gateway that its camera reports to, until a report confirms it. Other cameras keep theirs.
+  void set_patrol_orders(MonotonicTime now, std::map<CameraId, PatrolOrders> orders);
+  [[nodiscard]] bool has_applied_plan(CameraId camera, const PatrolPlan& plan) const;
 
   void handle_camera_packet(MonotonicTime now, CameraId camera, ByteView payload);
   // Returns false if `message` does not concern steering.
@@ -92,6 +95,7 @@ class SteeringRouter {
   void send_to_peers(const ForwardedSteering& forwarded) const;
   void handle_result(MonotonicTime now, CameraId camera, BootId boot_id, const SteeringReport& report);
   void send_command(MonotonicTime now, Request& request);
+  void send_patrol_orders(MonotonicTime now, CameraId id);
 
   GatewayId self_;
   std::uint32_t gateway_count_;
@@ -99,6 +103,7 @@ class SteeringRouter {
   Transport transport_;
   std::map<CameraId, Key> camera_keys_;
   std::map<CameraId, Camera> cameras_;
+  std::map<CameraId, PatrolOrders> patrol_orders_;
   std::list<Request> requests_;
 };
 

@@ -29,6 +29,9 @@ TEST_F(OpenApiTest, DescriptionIsValidAndMatchesEveryRouteAndResponse) {
   gateways[0]->add_steerable_camera({.camera = kCamera});
   std::vector<Block> blocks = make_blocks(20);
   archive_blocks(slice(blocks, 0, 3));
+  // The end of a visit to the one stop of the example's patrol.
+  const std::int64_t slot = std::chrono::system_clock::now().time_since_epoch() / 15s - 1;
+  archive_posed_picture(UtcTime{slot * 15s - 600ms}, {0, 0, 60}, 2);
   gateways[0]->inject_live_block(blocks[3]);
   gateways[0]->call([&](MonotonicTime now) {
     gateways[0]->radio_listener->handle_relay_telemetry(now,

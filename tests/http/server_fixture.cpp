@@ -9,6 +9,7 @@
 #include "gateway/http/credentials.h"
 #include "gateway/http/utc_text.h"
 #include "runtime/text_file.h"
+#include "steering/pose_sei.h"
 #include "terrain/terrain_file.h"
 
 namespace ridgeline {
@@ -156,6 +157,17 @@ void ServerFixture::archive_blocks(const std::vector<Block>& blocks) {
   const std::size_t expected_count = gateways.front()->get_saved_count() + blocks.size();
   for (const Block& block : blocks) gateways.front()->inject_backfill_block(block);
   ASSERT_TRUE(wait_until([&] { return gateways.front()->get_saved_count() >= expected_count; }));
+}
+
+void ServerFixture::archive_posed_picture(UtcTime time, const Pose& pose, std::uint32_t epoch) {
+  encode_video("posed.mp4", kH264, 10, "160x96");
+  const auto source = add_pose_sei(open_source({get_path("posed.mp4")}), [&](MonotonicTime /*time*/) { return pose; });
+  Block block = pack_blocks(read_frames(*source, 10)).front();
+  block.header.camera = kCamera;
+  block.header.id = {epoch, 0};
+  block.header.boot_id = BootId{epoch};
+  block.header.capture_utc = time;
+  archive_blocks({block});
 }
 
 Hashes ServerFixture::hash_video(const std::string& contents) {

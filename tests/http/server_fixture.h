@@ -66,6 +66,8 @@ class ServerFixture : public VideoFixture {
   std::vector<Block> make_blocks(int frame_count, const std::string& size = "160x96",
                                  const std::string& options = kH264);
   void archive_blocks(const std::vector<Block>& blocks);
+  // Archives a block of kCamera that starts at `time`, and whose video has `pose`.
+  void archive_posed_picture(UtcTime time, const Pose& pose, std::uint32_t epoch);
   // Gives gateway 0 a flat terrain around kCamera, on a mast of `mast_m`.
   void write_plain(float mast_m);
   Hashes hash_video(const std::string& contents);

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "incidents/detection_grouping.h"
+#include "incidents/patrol_orders.h"
 
 namespace ridgeline {
 namespace {
@@ -15,14 +16,6 @@ constexpr GeographicPosition kFire{44.2, 3.6};
 constexpr GeographicPosition kWestCamera{44.2, 3.5};
 constexpr GeographicPosition kSouthCamera{44.12, 3.6};
 constexpr GeographicPosition kNorthCamera{44.27, 3.65};
-
-double compute_bearing_deg(GeographicPosition from, GeographicPosition to) {
-  double bearing_deg = 0;
-  double final_bearing_deg = 0;
-  GeographicLib::Geodesic::WGS84().Inverse(from.latitude, from.longitude, to.latitude, to.longitude, bearing_deg,
-                                           final_bearing_deg);
-  return bearing_deg;
-}
 
 double compute_distance_m(GeographicPosition from, GeographicPosition to) {
   double distance_m = 0;
@@ -190,6 +183,22 @@ TEST_F(IncidentTest, ReopenedIncidentGetsAHoldWithANewId) {
     hold_ids.insert(index.find_incident(id)->plan_hold().value().id);
   }
   EXPECT_EQ(hold_ids.size(), 3);
+}
+
+TEST_F(IncidentTest, PatrolStaysOnAnUnansweredAlarmForFiveMinutesAndOnAConfirmedFireThroughout) {
+  const IncidentId id = detect_plume(1, kWestCamera, 80).incident.value();
+  const auto find_orders = [&] {
+    return make_patrol_orders(
+               {{1}}, index.list_recent_incidents(UtcTime::max()), [](CameraId) { return kWestCamera; }, now)
+        .at(1);
+  };
+  const PatrolOrders alarm_orders = find_orders();
+  EXPECT_EQ(alarm_orders.incident_bearing_deg, 80);
+  now += 6min;
+  EXPECT_FALSE(find_orders().has_incident);
+  EXPECT_NE(find_orders().id, alarm_orders.id);
+  change_incident({.incident = id, .state = kConfirmed});
+  EXPECT_EQ(find_orders().id, alarm_orders.id);
 }
 
 TEST_F(IncidentTest, ChangesFollowTheSequenceAndAnExpiredAlarmResetsIt) {

@@ -67,6 +67,18 @@ TEST_F(SteeringControllerTest, TriesNoLoginBeforeTheFirstFrame) {
   EXPECT_THAT(outcomes, ElementsAre(kFailed));
 }
 
+TEST_F(SteeringControllerTest, OperatorsCommandCancelsAQueuedTurnOfThePatrol) {
+  start_video();
+  device->latency = 400ms;
+  send_command(kListPresets);
+  deliver_packet(seal_command({.patrol = PatrolOrders{1, {{{60, 0, 60}}}}}));
+  send_command(kMove);
+  run_for(5s);
+  EXPECT_THAT(outcomes, ElementsAre(kApplied, kApplied));
+  EXPECT_EQ(device->count_operations(kAim), 0);
+  EXPECT_EQ(state.patrol_mode, PatrolMode::kYielding);
+}
+
 TEST_F(SteeringControllerTest, AReplayIsAnsweredButNeverApplied) {
   start_video();
   device->latency = 100ms;

@@ -133,6 +133,31 @@ class SteeringMeshTest : public testing::Test {
   std::size_t operation_count_ = 0;
 };
 
+TEST_F(SteeringMeshTest, PatrolYieldsAtOnceResumesAndOutlastsARestartOfItsNode) {
+  start_cluster(kChain + make_event("kill", "camera:0", 100, "duration_s = 2"), {"duration_s=200"});
+  const auto set_orders = [&](std::map<CameraId, PatrolOrders> orders) {
+    use_router(0, [&](SteeringRouter& router, MonotonicTime now) { router.set_patrol_orders(now, orders); });
+  };
+  const auto count_aims = [&](Duration duration) {
+    const std::ptrdiff_t count = device->count_operations(kAim);
+    run_for(duration);
+    return device->count_operations(kAim) - count;
+  };
+  set_orders({{0, {1, {{{60, 0, 60}, {120, 0, 60}}, 5s, 10s}}}});
+  run_for(10s);
+  EXPECT_EQ(count_aims(20s), 4);
+  EXPECT_EQ(get_state(0).holder, "");
+  submit_command({0}, kStop);
+  EXPECT_EQ(check_submissions(), 1);
+  EXPECT_EQ(get_state(0).patrol_mode, PatrolMode::kYielding);
+  EXPECT_EQ(count_aims(34s), 0);
+  EXPECT_GE(count_aims(11s), 2);
+  // No gateway repeats the orders to the restarted node.
+  set_orders({});
+  run_for(45s);
+  EXPECT_EQ(count_aims(20s), 4);
+}
+
 TEST_F(SteeringMeshTest, EveryCommandCrossesTwelveLossyHopsOnce) {
   start_cluster(kChain);
   submit_commands({0}, kAim, 50s);

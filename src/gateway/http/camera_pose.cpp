@@ -19,6 +19,14 @@ std::optional<Pose> parse_pose(const Json& pose) {
               get_number_field(pose, "field_of_view_deg", 0.01, 360), get_boolean_field(pose, "moving")};
 }
 
+// A camera can send anything in its video.
+std::optional<Pose> parse_pose_text(const std::string& text) try {
+  constexpr std::size_t kMaxPoseBytes = 255;
+  return parse_pose(Json::parse(text.substr(0, kMaxPoseBytes), nullptr, /*allow_exceptions=*/false));
+} catch (const HttpError&) {
+  return std::nullopt;
+}
+
 Task<bool> is_camera_steerable(Exchange& exchange) {
   const auto site = exchange.directory->get_sites().find({Role::kCamera, exchange.camera});
   if (site != exchange.directory->get_sites().end() && site->second.is_steerable) co_return true;

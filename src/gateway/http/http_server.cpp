@@ -6,6 +6,7 @@
 #include "gateway/http/connection_session.h"
 #include "gateway/http/incident_job.h"
 #include "gateway/http/load_monitor.h"
+#include "gateway/http/patrol_handlers.h"
 #include "gateway/http/persistent_state.h"
 #include "gateway/http/webhook_sender.h"
 #include "runtime/terminal_text.h"
@@ -62,7 +63,7 @@ class Server final : public HttpServer {
     asio::co_spawn(acceptor_->get_executor(), monitor_fleet(), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), retry_writes(), asio::detached);
     asio::co_spawn(acceptor_->get_executor(), state_.follow_gateway(), asio::detached);
-    for (const auto run_task : {keep_incidents, hold_incident_footage, send_webhooks})
+    for (const auto run_task : {keep_incidents, hold_incident_footage, send_webhooks, update_patrol_orders})
       asio::co_spawn(state_.incident_worker.choose_executor(), run_task(state_), asio::detached);
     for (IoThreads* threads : list_threads()) threads->start_threads();
   }

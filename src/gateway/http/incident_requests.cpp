@@ -1,3 +1,4 @@
+#include "gateway/http/camera_pose.h"
 #include "gateway/http/credentials.h"
 #include "gateway/http/incident_handlers.h"
 #include "gateway/http/incident_json.h"
@@ -56,6 +57,8 @@ Task<> send_cached_picture(Exchange& exchange, PictureQuery query, std::string c
   const PictureCache::Reader read = [&exchange, query] { return read_picture(exchange, query); };
   const std::shared_ptr<const Picture> picture = co_await exchange.server.pictures.get_picture(query, read);
   exchange.connection.set_header("Cache-Control", std::move(cache_control));
+  if (!picture->pose_text.empty())
+    exchange.connection.set_header("Ridgeline-Pose", format_json(describe_pose(parse_pose_text(picture->pose_text))));
   co_await send_picture(exchange, *picture);
 }
 

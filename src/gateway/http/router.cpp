@@ -5,6 +5,7 @@
 #include "gateway/http/credentials.h"
 #include "gateway/http/handlers.h"
 #include "gateway/http/incident_handlers.h"
+#include "gateway/http/patrol_handlers.h"
 #include "gateway/http/request_parameters.h"
 
 namespace ridgeline {
@@ -75,6 +76,9 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {kPost, "/api/v1/cameras/{id}/export-report", kViewer, handle_report_export},
     {kPost, "/api/v1/cameras/{id}/steering", kOperator, handle_steer},
     {kGet, "/api/v1/cameras/{id}/presets", kOperator, handle_list_presets},
+    {kGet, "/api/v1/cameras/{id}/patrol", kViewer, handle_get_patrol},
+    {kPut, "/api/v1/cameras/{id}/patrol", kOperator, handle_set_patrol},
+    {kGet, "/api/v1/cameras/{id}/patrol.jpg", kViewer, handle_patrol_picture},
     {kPut, "/api/v1/cameras/{id}/pin", kOperator, handle_set_pin},
     {kDelete, "/api/v1/cameras/{id}/pin", kOperator, handle_set_pin},
 });

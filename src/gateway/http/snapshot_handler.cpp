@@ -21,7 +21,6 @@ constexpr Duration kNextKeyframeTimeout = 3s;
 constexpr Duration kNewerKeyframeTimeout = 20ms;
 constexpr int kDefaultMaxAgeSeconds = 30;
 constexpr int kMaxWidth = 8192;
-constexpr std::size_t kMaxPoseBytes = 255;
 constexpr std::size_t kMaxNearbyBlockCount = 16;
 // By how much a camera's dates can be ahead of a gateway's while both are right.
 constexpr Duration kMaxDateLead = 1s;
@@ -215,13 +214,6 @@ class SnapshotRequest {
   BlockId picture_block_;
   bool is_date_estimated_ = false;
 };
-
-// A camera can send anything in its video.
-std::optional<Pose> parse_pose_text(const std::string& text) try {
-  return parse_pose(Json::parse(text.substr(0, kMaxPoseBytes), nullptr, /*allow_exceptions=*/false));
-} catch (const HttpError&) {
-  return std::nullopt;
-}
 
 }  // namespace
 

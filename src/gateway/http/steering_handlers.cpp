@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMaxFieldBytes = 64;
 constexpr std::size_t kMaxPresetCount = 1024;
 constexpr int kMaxListingRestartCount = 2;
+// By PatrolMode.
+constexpr std::array kPatrolModeNames{"off", "touring", "yielding", "on_incident"};
 
 struct ActionSyntax {
   std::string_view name;
@@ -131,7 +133,8 @@ Json describe_steering(const SteeringState& state) {
   const auto convert_text = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
   return {{"pose", describe_pose(state.pose)},
           {"holder", convert_text(state.holder)},
-          {"error", convert_text(state.error)}};
+          {"error", convert_text(state.error)},
+          {"patrol", kPatrolModeNames.at(static_cast<std::size_t>(state.patrol_mode))}};
 }
 
 Task<> handle_steer(Exchange& exchange) {

@@ -24,6 +24,7 @@ export interface Steering {
   holder: string | null;
   /** Why `pose` is null. */
   error: string | null;
+  patrol: "off" | "touring" | "yielding" | "on_incident";
 }
 
 export interface Camera {

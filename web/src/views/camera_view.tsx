@@ -10,6 +10,7 @@ import { MINUTE_MS, SECOND_MS } from "../app/time_text";
 import { copyLink } from "../app/toast";
 import { ShareDialog } from "../incidents/share_links";
 import { steeredCamera } from "../steering/commands";
+import { PatrolPanel } from "../steering/patrol_panel";
 import { SteeringPanel } from "../steering/steering_panel";
 import type { ArchivePlayer } from "../video/archive_player";
 import { LATEST_BLOCK } from "../video/clock_step";
@@ -165,6 +166,7 @@ export function CameraView(props: { camera: number; atUtcMs?: number; block?: bi
         <h2>{backend.getCameraName(camera)}</h2>
         <a href={formatRoute({ view: "map", node: `camera:${camera}` })}>Show on the map</a>
         {details?.steering && <SteeringPanel {...{ camera, isLive }} steering={details.steering} onStart={playLive} />}
+        {details?.steering && <PatrolPanel camera={camera} steering={details.steering} />}
         {details && <CameraDetails camera={details} />}
         {!details && backend.cameras.value && (
           <p class="error">

@@ -3,6 +3,7 @@ import { after, before, describe, it } from "node:test";
 import { computeCourse, getPosition } from "../../src/map/geometry";
 import { waitUntil } from "../support/cluster";
 import { Fixture } from "../support/fixture";
+import { assertLegible } from "../support/layout";
 
 /** The demo draws its smoke 19 km east and 15 km north of its origin. */
 const FIRE = { lat: 44.1347, lng: -121.7626 };
@@ -51,5 +52,29 @@ describe("the demo's fire", () => {
       const { changes } = await cluster.callApi(`incidents/${incident.id}`, {}, gatewayIndex);
       assert.equal(changes.length, 2);
     }
+  });
+
+  it("leaves the other cameras to patrol, with a picture and a time-lapse of each stop, on a phone", async (test) => {
+    const page = await fixture.openConsole(test, "#/camera/1", (blank) =>
+      blank.setViewportSize({ width: 360, height: 740 }),
+    );
+    await page.click("text=Tour all around");
+    await page.waitForSelector("text=The patrol has 6 stops");
+    await page.click("text=Undo");
+    await page.waitForSelector("text=Tour all around");
+    const stops = [120, 150].map((bearing_deg) => ({ bearing_deg, tilt_deg: 0, field_of_view_deg: 70 }));
+    await cluster.callApi("cameras/1/patrol", { method: "PUT", body: JSON.stringify({ stops, dwell_s: 6 }) });
+    await page.waitForSelector("text=On patrol");
+    for (const bearing of [120, 150])
+      await assertLegible(page, `[aria-label="Time-lapse of ${bearing}°"] [data-clip-time]`, 150);
+    await page.getByLabel("Time-lapse of 150°").click();
+    const frameTimes = new Set<string | null>();
+    await waitUntil(
+      "the time-lapse has two frames",
+      async () => frameTimes.add(await page.getAttribute("dialog [data-clip-time]", "data-clip-time")).size >= 2,
+    );
+    await assertLegible(page, "dialog");
+    await page.click("text=Remove this stop");
+    await waitUntil("one stop is left", async () => (await cluster.callApi("cameras/1/patrol")).stops.length === 1);
   });
 });

@@ -8,7 +8,7 @@ import { CAMERA_PASSWORD, startOnvifServer } from "../support/onvif_server";
 
 describe("an ONVIF camera", { concurrency: true }, () => {
   const cluster = new Cluster();
-  before(() => cluster.start("demo", "--no-browser", "--no-detector", "--cameras", "3"));
+  before(() => cluster.start("demo", "--no-browser", "--no-detector", "--cameras", "4"));
   after(() => cluster.stop());
 
   const getSteering = async (camera: number) => (await cluster.callApi(`cameras/${camera}`)).steering;
@@ -65,6 +65,39 @@ describe("an ONVIF camera", { concurrency: true }, () => {
       );
     });
   }
+
+  it("patrols, yields to an operator, and resumes", async () => {
+    const requests = await attachCamera(3, "token");
+    const listPans = () =>
+      requests.flatMap(
+        ({ isAccepted, body }) => (isAccepted && /<AbsoluteMove .*?x="([-\d.]+)"/.exec(body)?.[1]) || [],
+      );
+    const waitForMode = (mode: string) =>
+      waitUntil(`the patrol is ${mode}`, async () => (await getSteering(3))?.patrol === mode);
+    await waitUntil("the pose arrives", async () => (await getSteering(3))?.pose?.tilt_deg === 24.07);
+    const stops = [245, 290].map((bearing_deg) => ({ bearing_deg, tilt_deg: 0, field_of_view_deg: 60 }));
+    await cluster.callApi("cameras/3/patrol", {
+      method: "PUT",
+      body: JSON.stringify({ stops, dwell_s: 5, resume_s: 0 }),
+    });
+    await waitUntil("it has turned to both stops", () =>
+      ["0.250000", "0.500000"].every((pan) => listPans().includes(pan)),
+    );
+
+    await waitUntil(
+      "the aim is applied",
+      async () => (await sendCommand(3, { action: "aim", bearing_deg: 110 })).holder,
+    );
+    await waitForMode("yielding");
+    await sleep(6000);
+    assert.equal(listPans().at(-1), "-0.500000");
+    await waitUntil(
+      "the release is applied",
+      async () => (await sendCommand(3, { action: "release" })).holder === null,
+    );
+    await waitForMode("touring");
+    await waitUntil("it has turned to a stop again", () => listPans().at(-1) !== "-0.500000");
+  });
 
   it("gets a wrong password once, and its node says why", async () => {
     const requests = await attachCamera(2, "token", "wrong");
