@@ -75,11 +75,9 @@ class Exchange final : FilesHost, MeshPort, Radio {
   void run_for(Duration duration) {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
       agent_->poll(now_, *this);
+      for (const Bytes& payload : std::exchange(packets_, {})) neighbor_.handle_packet(now_, kNode, payload);
       neighbor_.poll(now_, *this);
-      for (const Bytes& payload : std::exchange(packets_, {})) {
-        neighbor_.handle_packet(now_, kNode, payload);
-        agent_->handle_neighbor_packet(now_, {}, payload);
-      }
+      for (const Bytes& payload : std::exchange(packets_, {})) agent_->handle_neighbor_packet(now_, {}, payload);
     }
   }
 
