@@ -154,7 +154,9 @@ Rollout::Census Rollout::take_census(MonotonicTime now, Track track, Role role) 
 }
 
 void Rollout::update_waves(MonotonicTime now) {
-  bool has_wave = false;
+  // A wave's routes are planned without another wave's restarts, but its soak holds up only its own track.
+  bool is_node_away = false;
+  std::array<bool, kTrackCount> is_soaking{};
   is_rolling_out_ = false;
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
     Entry& entry = entries_[index];
@@ -165,9 +167,11 @@ void Rollout::update_waves(MonotonicTime now) {
     }
     if (!entry.wave_track || is_lost(now, entry)) continue;
     is_rolling_out_ = true;
-    // Once canaries have proven the files, the next wave waits only until this one is back.
-    has_wave |= entry.wave_track == kRelease || !is_running(index, kFiles) || !is_live(now, index) ||
-                !tracks_[kFiles].proven_roles.contains(state_.bundle->nodes[index].id.role);
+    const Track track = *entry.wave_track;
+    is_node_away |= !is_running(index, track) || !is_live(now, index);
+    // Once canaries have proven the files, their next wave waits only until this one is back.
+    is_soaking[track] |=
+        track == kRelease || !tracks_[kFiles].proven_roles.contains(state_.bundle->nodes[index].id.role);
   }
   for (const Track track : {kFiles, kRelease}) {
     TrackState& state = tracks_[track];
@@ -179,7 +183,7 @@ void Rollout::update_waves(MonotonicTime now) {
     if (state.is_halted) continue;
     is_rolling_out_ |= relays.ready_count + cameras.ready_count > 0 ||
                        (track == kRelease && relays.preparing_count + cameras.preparing_count > 0);
-    has_wave = has_wave || start_wave(now, track, relays, cameras);
+    if (!is_node_away && !is_soaking[track]) is_node_away = start_wave(now, track, relays, cameras);
   }
 }
 

@@ -8,7 +8,6 @@ import csv
 import os
 import random
 import re
-import shutil
 import signal
 import subprocess
 import tempfile
@@ -270,16 +269,14 @@ class FleetTest(unittest.TestCase):
 
         fleet.revert_timeout_s = 5
         fleet.apply_plan()
-        shutil.copy("/bin/false", paths["relay"])
-        output = fleet.run_operation("release", "output", paths["relay"], expected_status=1)
-        self.assertRegex(output, r"halted\n(.*\n)*reverted: \w+ \(it has started 3 times")
-        assert_programs_run()
-
-        run_command("g++", "-x", "c++", "-o", paths["relay"], "-", input="#include <unistd.h>\nint main() { pause(); }")
-        self.assertIn("halted", fleet.run_operation("release", "output", paths["relay"], expected_status=1))
-        wait_until(lambda: any(node["state"] == "reverted" for node in fleet.get_json("/fleet")["release"]["nodes"]),
-                   "the canary is back")
-        assert_programs_run()
+        for body in ("return 1;", "pause();"):
+            source = f"#include <unistd.h>\nint main() {{ {body} }}"
+            run_command("g++", "-x", "c++", "-o", paths["relay"], "-", input=source)
+            self.assertIn("halted", fleet.run_operation("release", "output", paths["relay"], expected_status=1))
+            reasons = wait_until(lambda: [node["reason"] for node in fleet.get_json("/fleet")["release"]["nodes"]
+                                          if node["state"] == "reverted"], "the canary is back")
+            self.assertEqual(reasons, ["it has started 3 times without a confirmation"])
+            assert_programs_run()
         fleet.run_operation("release", "output", "--cancel")
 
 
