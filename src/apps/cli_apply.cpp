@@ -102,6 +102,8 @@ RemoteProgress wait_for_rollout(const fs::path& output_directory, const char* pa
 std::vector<NodeId> deliver_pending_actions(const fs::path& output_directory,
                                             const std::function<bool(NodeId)>& uses_ssh) {
   std::vector<NodeId> nodes = PendingActions(output_directory).list_nodes();
+  // A gateway with older files would bring a node back to those.
+  std::ranges::stable_partition(nodes, is_wired, &NodeId::role);
   std::erase_if(nodes, [&](NodeId node) {
     if (!uses_ssh(node)) return true;
     fmt::print("{}: over SSH\n", make_directory_name(node));

@@ -31,8 +31,6 @@ SITES = {
     "A2": "archive",
     "A3": "archive",
 }
-# These take files only from their hosts, so that a test can hold them back.
-UNMANAGED_SITES = ("R3", "R-OLD")
 
 
 def run_command(*arguments, **options):
@@ -104,11 +102,10 @@ class Installation:
         return actions
 
     def apply_action(self, site, action):
+        # With fleet.bin, a gateway would replace the files that a test edits or holds back.
         shutil.copytree(self.output_directory / "nodes" / self.nodes[site]["directory"],
-                        self.directory / "hosts" / site, dirs_exist_ok=True)
-        if site in UNMANAGED_SITES:
-            keys_path = self.directory / "hosts" / site / "keys.toml"
-            keys_path.write_text(keys_path.read_text().replace("signing_public_key", "# signing_public_key"))
+                        self.directory / "hosts" / site, dirs_exist_ok=True,
+                        ignore=shutil.ignore_patterns("fleet.bin"))
         if action == "install":
             self.create_host(site)
         if action == "reload":
