@@ -110,3 +110,31 @@ two versions are alike (p99 237 and 255 ms, against 263 and 275). On 20 cores' l
 
 Tail repair hid some of the long timeouts with a third more frames, which is why turning it off gained nothing. The remaining 200 ms
 of p99 were not traced, since the link layer has been replaced.
+
+### The whole valley, and what stands in the way
+
+`up scenarios/valley.toml --seed 9131` on a steady 32-core EPYC guest, for 8 s before and 12 s after, in separate sessions. The later runs
+include 555e45d and the damped rate allocation. Rows with one figure are one run.
+
+| variant | cores | viewable | frame p50; p99, ms | relay cores |
+| --- | --- | --- | --- | --- |
+| Before | 32 | 0.996, 1 | 233; 691 and 174; 483 | 17.4, 17.4 |
+| **After** | 32 | 1, 1 | 155; 341 and 168; 336 | 18.1, 18.1 |
+| No ack copies with data | 32 | 1 | 134; 271 | 17.1 |
+| The throttle starts at 0.6 ms | 32 | 1 | 148; 291 | 18.1 |
+| No CPU affinity | 32 | 1 | 171; 450 | 18.3 |
+| Before | 20 | 0.49, 0.82 | 693; 1,525 and 448; 1,138 | 10.7, 10.7 |
+| **After** | 20 | 0.62, 0.93 | 706; 1,452 and 662; 1,318 | 11.8, 11.9 |
+| Bursts ignore the CPU delay | 20 | 0.92, 0.50 | | |
+| And the delay starts at 24 ms; also without ack copies; or with 12 ms of sleep | 20 | 0.76; 0.86; 0.90 | | |
+
+All targets are missed: 100 and 230 ms, 14 cores, and 0.999 on 20 cores.
+
+- **The host is full.** No variant used over 27.3 of the 32 cores, and a wake-up waits about 1.2 ms for a CPU. With CPU time to spare, parts
+  of the valley reach a p50 of 87 to 97 ms. [A wake-up cannot be made much cheaper](runtime.md#fifth-round-the-tick-and-what-a-deployed-relay-does), so the
+  protocol must need fewer: per second, about 125,000 aggregates cause 187,000 acks, 95,000 copies of acks and 63,000 probes.
+- **Ack copies** save 10 ms with spare CPU time, and cost about 25 ms on a full host. They should stop when a node's wake-ups are late, which the mesh does
+  not yet see below 16 ms.
+- **On 20 cores,** the worst runs lost 740 to 2,431 blocks after decoding, which the fifth of the valley, with one gateway, does not show. That was not traced.
+  A gateway may take a save lag from the CPU for a slow uplink, as [on real machines](real-machines.md). In most runs, cameras also sent 10 to 18% more than
+  their video; in a smaller run that was substreams and backfill. Both should be fixed before any more tuning.
