@@ -5,7 +5,7 @@
 A design review of 0.8.0 found five deciders of "this path is slow" (`PeerRouter`, `PeerMonitor`, `UplinkMonitor` and both clients), private
 backoffs and pause detectors in each, and states in unrelated fields. The two clients' failover rules had diverged, and no shared test covered them.
 
-## What was done
+## Shared measurements
 
 - `PathEstimator` splits a connection's delay into base and queue, and counts an unanswered probe's age. Archive links, both directions of a peer's
   connection, tunnels and subscribers use it, and all of [the uplink's decisions](uplink.md) read it.
@@ -16,7 +16,7 @@ backoffs and pause detectors in each, and states in unrelated fields. The two cl
 
 Counts, of lines that are not blank, named constants, `bool` fields and time fields:
 
-| | 0.8.0 | now |
+| | 0.8.0 | then |
 | --- | --- | --- |
 | `PeerRouter`, `PeerMonitor`, `UplinkMonitor` | 952; 52; 13; 45 | 1,043; 52; 14; 37 |
 | C++ `GatewaySelector` | 465; 20; 4; 21 | 458; 17; 4; 17 |
@@ -24,16 +24,36 @@ Counts, of lines that are not blank, named constants, `bool` fields and time fie
 | The three classes in `core` | | 96; 2; 0; 13 |
 | New: `ViewerBudget`, `ViewerOffload`, `UplinkPricer` | | 387; 28; 3; 11 |
 
-So the measurements are shared, but **the deciders remain, and the code has grown**. The first row includes viewer gateways and logging.
+That shared the measurements, but the deciders remained, and the code had grown.
+
+## One decision
+
+Every special case in the deciders guessed whether another path would be better. A measurement makes them needless, since a move to a path that is
+proven faster is harmless even if its trigger was false.
+
+- **The sender says that a connection is slow,** with its rate: `Subscriber::make_path_report()`. A viewer gets that as a message, and `PeerRouter` directly.
+- **`PathMonitor` decides,** for the C++ client and `PeerRouter`; the console has a translation, and both clients pass `failover_vectors.json`.
+  Another path must carry three times that rate in a probe of 100 ms. On a shared line, a probe gets at most twice what one of two connections had.
+- **Deleted:** `CapacityTest`, the comparison of lags, and the markers in probes. In both clients: the guesses from late heartbeats, cuts and progress
+  reports, the retries that froze video, and the deadlines after a move. Bugs 277 and 363 went with them.
+
+| tried | result |
+| --- | --- |
+| The queue as a field of `GatewayHeartbeat` | Not built: released clients drop a message with further bytes. |
+| The alternative must carry the video's rate | Not built: it refuses a path that is ten times better but not enough, and needs the demand. |
+| The gateway's verdict alone | It waits behind the video: about 3 s at 300 kbit/s. A client now also times the reports, and takes the rate from the bytes ahead of one. |
+| Timing only the padding | A path that carried 1.6 of 2 Mbit/s measured 0.9. Video that arrives meanwhile now counts. |
+| Repeating any slow probe, for TCP's slow start | On a long, slow link, 46 of 60 keyframes were live, not 50. A probe is repeated only if it took a second round trip. |
+| Judging at once | After a pause of the host, a viewer left for the gateway that resumed first. An alternative must have been healthy for 300 ms. |
+
+A probe's reply silences the standby on a slow line, which the console took for a failover. A flaky browser test showed that, and an older fault
+beside it: a second keyframe of over 8 s ended the connection. The timeout is now at least twice what the last large message took.
 
 ## What stands in the way
 
-- The review proposed to tunnel only around silent links, "since clients already follow cameras". Behind viewer gateways they no longer do, and a
-  slow link between two gateways then has no other remedy. So lag tunnels, `CapacityTest` and the probes' markers stay. Next: let a viewer gateway
-  report a slow source in `GatewayHealth`, so that another distributes its cameras; then delete them.
-- `UplinkMonitor`'s isolation is needed while a surcharge takes seconds. If one could jump without oscillating, relative prices would replace the peers'
-  lag reports and the hold-down.
-- Bug 277 stays: the C++ rule made the console worse in a throttled browser (bug 311), for an unknown reason. Bug 363 stays too. Both clients guess
-  from their own silences what the gateway measures: `Subscriber` knows each connection's queue. Sending that in `GatewayHeartbeat` would give both
-  the same input, also in a browser.
+- **`UplinkMonitor` still decides by itself** that a link saves under half, and `PeerMonitor` that a peer is silent. Cameras can now be
+  [turned away](uplink.md) within a second or two, so isolation could become the case of all of them. Its tests script cameras that obey only isolation.
+- Tunnels around slow links remain, for viewers that reach one gateway. Deleting them would reopen bug 284.
+- A shaper with a burst above the probe's size passes it. That costs one needless move per backoff. No real shaper was tried.
+- Against a gateway of 0.8.0, which answers no probe, a client leaves only a silent path, after 3 s.
 - The pause detectors of the camera and the mesh do not use `PauseDetector` yet.

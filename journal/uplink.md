@@ -78,7 +78,7 @@ heads, so it took a slow archive for a draining queue, and held viewers at a fif
 archive's gain unmistakable, and watches the age of the oldest block. With viewers that want twice the link, the backlog peaks at 0.34 s, at each
 probe for more room. It first also gave a backlog priority, which would have starved viewers after every outage.
 
-**Moving cameras.** `UplinkPricer` takes the rate of saving during a lag as the capacity, gives it to the rate allocator, and integrates a
+**Moving cameras, first design.** `UplinkPricer` took the rate of saving during a lag as the capacity, gave it to the rate allocator, and integrated a
 surcharge. With scripted cameras and a link for 14 of 20, between 8 and 14 stay. Isolation remains for a link that saves under half.
 With real cameras, in the table's last row:
 
@@ -94,15 +94,43 @@ An audit with real programs found that an archive fault during a limit drove the
 limit outlived a 2 s collapse by 10 s. The budget now keeps an episode's first estimate, and ends once the copies are timely but take over
 60% of it. On such a link, with too many viewers, it therefore comes and goes.
 
+## Moves of the right size
+
+Traces of the misses showed four causes. Viewers left in steps of 25%, too slowly for an excess of a third. Their clients then fled all at once, and
+overloaded the other gateway. The count of delivered bytes missed 30% of the blocks, whose first node acked last, so every capacity was too low. And the
+surcharge took longer to move a camera than isolation took to move all.
+
+- `ViewerOffload` computes the demand from each camera's rate, and moves the excess over 80% of the measured capacity in one step. It remembers that
+  capacity, and moves later viewers at 93%. For 2 s after a move, queues drop video later, and are not reported as slow.
+- `CameraOffload` replaces the surcharge. It names the cameras that must leave, in a flag of their feedback, and they leave within about a second.
+- The backlog is [held back](bugs/backlog-freezes-a-narrow-link.md) while viewer gateways wait, and their feed is never limited for the archive's sake.
+
+| scenario | before: viewable; live, worst 1% | now |
+| --- | --- | --- |
+| `uneven_uplinks`, its own seed | 0.983; 0.95 | 1; 1 |
+| Seeds 101 and 102, before the last fixes | not run | 1; 1 |
+| A quarter of it, seed 1, which was used for tuning | 0.73; 0.40 | 1; 1 |
+| `gigabit_uplinks`, its own seed | 1; 1, no `never_saved` | the same |
+| 60 cameras behind viewer gateways, one link falling to 40 Mbit/s; seeds 2 and 3 | 0.90, 0.88; 0.73, and two violations | 0.999; 0.975 |
+| The same, seed 1, for tuning, where 21 cameras left and 40% of the video stayed | not run | 0.981; 0.975 |
+| 24 cameras of 500 kbit/s, one link falling to 8.5 Mbit/s; twelve seeds | 0.62–0.81; 0.53–0.83 | 0.90–0.97; 0.83–0.93 |
+
+The changes were measured only together, except these:
+
+| tried | result |
+| --- | --- |
+| A second step that takes the reduced demand for the capacity | It moved nearly all viewers, and overloaded the peer: 0.987 on the quarter's seed 6, against 1. |
+| Measuring the capacity anew while cameras leave | Drops and second crossings halved the estimate, and 28 cameras left instead of 16. |
+| Tunnels while cameras leave | A probe passed on the shared link, the replays filled it, and the gateway isolated itself: 0.94 against 0.98. |
+| Moving cameras before the lag reaches 500 ms | 0.940 viewable against 0.931 on those twelve seeds. Not worth the risk of needless moves. |
+| Moving cameras only for a lag of saving | The campaign's new shortages froze pictures for 7 and 9 s in 2 of 40 seeds: the link carried the archive's copy, but no second one for viewers. That now moves cameras too, and all 40 pass. |
+
 ## What stands in the way
 
-- **A sudden shortage behind viewer gateways still moves all cameras, for 30 s.** Blocks that the live stream has dropped or delayed go to the archive
-  directly, so they cross twice, and the link seems to save under half. Keeping some cameras froze pictures. Next: while a link is saturated,
-  hold the backlog back entirely, let the viewer gateway keep blocks for longer, and take the capacity from both kinds of traffic.
-- A step in load can cost a GOP or two before the viewers have moved, as on seeds 91 and 82, which were not traced. Remembering the capacity would let them move in advance.
-- Behind a viewer gateway, `watch` reports blocks that were lost with a radio gateway as `slow_connection`, not `gateway_failover` (three of three runs of that audit). It has no test yet.
-- [Known issue 380](bugs/backlog-freezes-a-narrow-link.md): wired connections report no progress within a message.
+- `gateway_failure` froze for 667 ms on its own seed, and for 1,000.015 ms on seed 103, against a target of 1,000. Nothing here addressed that.
+- A shortage takes about 1.5 s to show and 1 s to relieve. On small links that costs some cameras a GOP, and 2 of 10 variants of campaign seed 7200023 froze for 4.5 s.
+- [Known issue 384](bugs/bug-382-causes-around-gateway-faults.md): each connection's minimum window is too large for a link of a few Mbit/s.
 - The archive's copy goes through a viewer gateway even if that is far away and the archive is in the same room.
 - A viewer gateway keeps a distributor that is slow but not silent.
 - A new viewer's first GOP crosses the uplink again. A viewer gateway that subscribed to every camera would avoid that.
-- Nothing here has run across real machines, whose links queue first in, first out. Next: repeat the 19-host runs with two viewer gateways.
+- These remedies have not run across real machines, whose links queue first in, first out.

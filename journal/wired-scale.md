@@ -63,3 +63,16 @@ concentrate on a few cameras, and each gateway that a viewer follows costs 20 he
 By extrapolation the decoder thread saturates near 1,600 cameras, and the protocol thread at 2,000 to 2,500. The latter's
 profile is flat: 26% kernel, 11% frame MACs, 8% allocation, and no other function above 4%. So 3,000 cameras need a decoder
 sharded by camera, and the mesh endpoint on a thread of its own. Both were [built later](gateway.md#thousands-of-cameras).
+
+## Each gateway's share of `/metrics`
+
+Every gateway listed every node, so Prometheus stored the fleet once per gateway. Now the two running gateways that rank first for a node, by
+rendezvous hashing, list it. A gateway that is cut off sees no peer, and lists all. Two, because a gateway that only Prometheus cannot reach is up for its peers.
+A camera's own gateway also lists it, since a slow wired link can make the others call it dark. With idle gateways and cameras that are dark, once each:
+
+| gateways, cameras | all scrapes, MB | median scrape, ms |
+| --- | --- | --- |
+| 21; 2,500 | 22.8 → 2.5 | 48 → 15 |
+| 10; 20,000 | 87.5 → 17.6 | 358 → 87 |
+
+The first figure is `?all=true`, which is the former output. The protocol thread still copies every camera's state for a scrape.

@@ -289,7 +289,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     const Duration subscriber_delay = connections.compute_queue_delay(now, /*includes_peers=*/true);
     budget.poll(now, {monitor.is_interrupted(now) ? 0us : traffic.queue_delay, subscriber_delay,
                       live_bytes_ + traffic.carried_bytes, traffic.delivered_bytes, connections.get_acked_bytes(),
-                      carriable_bytes_});
+                      carriable_bytes_, monitor.is_interrupted(now)});
     archive->set_store_rate_limit(now, budget.get_archive_limit(now));
     uplink.set_link_busy(std::max(traffic.queue_delay, subscriber_delay) >= kBusyLinkDelay &&
                          !budget.is_making_room() && !budget.is_draining_backlog(now));

@@ -19,6 +19,7 @@ constexpr Duration kLossyLinkUptime = 2s;
 constexpr Duration kPauseGracePeriod = 300ms;
 // An archive node may drop a probe, or fail.
 constexpr Duration kProbingTimeout = 3s;
+constexpr Duration kRoundTripInterval = 10s;
 // On a slow line, a keyframe or a retransmission is silence too, and each tunnel repeats video.
 constexpr Duration kSlowLineSilenceTimeout = 1s;
 // Outlasts the longest interval between two probings.
@@ -113,6 +114,11 @@ void PeerRouter::poll_peer(MonotonicTime now, GatewayId gateway) {
   const bool is_silent = needs_tunnel(now, gateway);
   if (history.path.is_probing() && now - history.probing_start_time >= kProbingTimeout)
     history.path.reset_connection(now);
+  if (now >= history.round_trip_due_time && !is_silent && !connected_archives_.empty() &&
+      listener_.is_member(gateway)) {
+    history.round_trip_due_time = now + (history.round_trip == Duration::max() ? kProbeDelay : kRoundTripInterval);
+    send_rate_probe(now, get_archive(next_probe_index_++), gateway, 0);
+  }
   if (history.path.is_slow(now) && !is_silent && !connected_archives_.empty()) {
     if (const std::optional<Tunnel>& tunnel = peers_[gateway].tunnel) {
       handle_verdict(now, tunnel->archive, gateway, /*is_tunnel_faster=*/false);
@@ -189,37 +195,33 @@ void PeerRouter::handle_probe_reply(MonotonicTime now, NodeId archive, const Tun
   open_tunnel(now, {Role::kGateway, reply.gateway}, {archive, next_tunnel_id_++});
 }
 
-// A first probe without padding measures the round trip.
 void PeerRouter::start_probing(MonotonicTime now, NodeId archive, GatewayId gateway) {
   History& history = histories_[gateway];
-  if (history.path.is_probing() || history.path.is_doubtful(now) || now - history.probing_start_time < kProbingTimeout)
-    return;
-  history.probed_archive = archive;
-  history.probing_start_time = now;
-  send_rate_probe(now, gateway, 0);
+  if (history.round_trip == Duration::max() || now - history.probing_start_time < kProbingTimeout) return;
+  if (const auto size_bytes = history.path.start_probing(now, history.path.get_required_rate())) {
+    history.probing_start_time = now;
+    send_rate_probe(now, archive, gateway, *size_bytes);
+  }
 }
 
-void PeerRouter::send_rate_probe(MonotonicTime now, GatewayId gateway, std::uint32_t size_bytes) {
+void PeerRouter::send_rate_probe(MonotonicTime now, NodeId archive, GatewayId gateway, std::uint32_t size_bytes) {
   const Message padding{.body = SharedBytes(Bytes(size_bytes))};
-  transport_.send(histories_[gateway].probed_archive,
+  transport_.send(archive,
                   encode_tunnel_message({TunnelMessageKind::kRateProbe, gateway, 0, to_sequence(now), padding}));
 }
 
 void PeerRouter::handle_rate_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply) {
   History& history = histories_[reply.gateway];
   PathMonitor& path = history.path;
-  if (reply.sequence < to_sequence(history.probing_start_time) || reply.sequence > to_sequence(now)) return;
-  const Duration elapsed = now - MonotonicTime{Duration{reply.sequence}};
-  const bool is_first = reply.tunnel_id == 0;
-  if (is_first) history.round_trip = elapsed;
-  if (!is_first && !path.is_probing()) return;
-  const std::optional<std::uint32_t> size_bytes = is_first
-                                                      ? path.start_probing(now, path.get_required_rate())
-                                                      : path.handle_reply(now, reply.tunnel_id, history.round_trip);
-  if (size_bytes) return send_rate_probe(now, reply.gateway, *size_bytes);
+  const MonotonicTime send_time{Duration{reply.sequence}};
+  if (send_time > now || send_time < now - kRoundTripInterval) return;
+  if (reply.tunnel_id == 0) history.round_trip = std::min(history.round_trip, now - send_time);
+  if (reply.tunnel_id == 0 || !path.is_probing() || send_time < history.probing_start_time) return;
+  if (const auto size_bytes = path.handle_reply(now, reply.tunnel_id, history.round_trip))
+    return send_rate_probe(now, archive, reply.gateway, *size_bytes);
   const bool is_faster = path.has_shown_rate(now, path.get_required_rate());
   const bool is_bad = path.is_slow(now) || now - peers_[reply.gateway].probe_time < kProbeDelay;
-  if (!is_first && (is_bad || !is_faster)) handle_verdict(now, archive, reply.gateway, is_faster);
+  if (is_bad || !is_faster) handle_verdict(now, archive, reply.gateway, is_faster);
 }
 
 void PeerRouter::handle_verdict(MonotonicTime now, NodeId archive, GatewayId gateway, bool is_tunnel_faster) {

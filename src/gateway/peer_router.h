@@ -77,10 +77,10 @@ class PeerRouter final : public WiredNetwork {
   struct History {
     // Whether the connection is slow, and the probes of a tunnel.
     PathMonitor path;
-    // The archive node that is probed, when the probing began, and the round trip without padding.
-    NodeId probed_archive;
     MonotonicTime probing_start_time = kDistantPast;
-    Duration round_trip{};
+    // The least through any archive node, and when it is next measured. A probing would find a queue in it.
+    Duration round_trip = Duration::max();
+    MonotonicTime round_trip_due_time = kDistantPast;
     // A slow or lossy link accepts a redial at once, and fails only under load.
     ExponentialBackoff redial_delay{kMinRedialDelay, kMaxRedialDelay, 24h};
     bool has_failed = false;
@@ -100,7 +100,7 @@ class PeerRouter final : public WiredNetwork {
   void handle_probe(MonotonicTime now, NodeId archive, const TunnelMessage& probe);
   void handle_probe_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply);
   void start_probing(MonotonicTime now, NodeId archive, GatewayId gateway);
-  void send_rate_probe(MonotonicTime now, GatewayId gateway, std::uint32_t size_bytes);
+  void send_rate_probe(MonotonicTime now, NodeId archive, GatewayId gateway, std::uint32_t size_bytes);
   void handle_rate_reply(MonotonicTime now, NodeId archive, const TunnelMessage& reply);
   // Acts at the dialer, and is sent there by the other gateway.
   void handle_verdict(MonotonicTime now, NodeId archive, GatewayId gateway, bool is_tunnel_faster);

@@ -30,6 +30,7 @@ constexpr Duration kMinReportedDelay = 150ms;
 // With the mesh's latency and that of a change of path, later video would miss kLiveDeadline.
 constexpr Duration kSlowPathDelay = 600ms;
 constexpr Duration kDropMemory = 1s;
+constexpr std::uint64_t kForcedWindowFactor = 2;
 // Covers the time for which a peer caches blocks.
 constexpr std::size_t kMaxSentBlockCount = 16;
 
@@ -267,7 +268,11 @@ bool Subscriber::has_expired(MonotonicTime now, const QueueEntry& entry) const {
 void Subscriber::flush_queue(MonotonicTime now, std::deque<QueueEntry>& queue, std::ptrdiff_t forced_count) {
   for (; !queue.empty(); queue.pop_front(), --forced_count) {
     const bool is_expired = has_expired(now, queue.front());
-    if (!is_expired && forced_count <= 0 && !is_window_open()) return;
+    // What has left can no longer expire. But a block that stays here crosses the link twice, unless the archive's own
+    // copies are limited.
+    const bool is_forced = forced_count > 0 && (sent_bytes_ - acked_bytes_ < kForcedWindowFactor * get_window_bytes() ||
+                                                !budget_.get_archive_limit(now));
+    if (!is_expired && !is_forced && !is_window_open()) return;
     const std::uint64_t earlier_sent_bytes = sent_bytes_;
     dispatch_entry(now, queue.front(), is_expired);
     if (sent_bytes_ == earlier_sent_bytes) continue;

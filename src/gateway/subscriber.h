@@ -80,7 +80,7 @@ class Subscriber {
   void offer_block(MonotonicTime now, const LiveBlock& block);
   // Queues the frames that the subscriber lacks: for a viewer those of the block at its cursor, for a peer all.
   void offer_frames(MonotonicTime now, const StreamBuffer::OpenBlocks& blocks);
-  // Sends the queue up to that block of the main stream, whatever the window.
+  // Sends the queue up to that block of the main stream, beyond the window and whatever the budget.
   void expedite_block(MonotonicTime now, const BlockHeader& header);
   // Whether a peer has lately been sent that block of the main stream.
   [[nodiscard]] bool has_sent_block(const BlockHeader& header) const;

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "core/block.h"
+
 namespace ridgeline {
 namespace {
 
@@ -25,6 +27,9 @@ constexpr Duration kArchiveLimitDuration = 3s;
 constexpr double kBacklogFactor = 1.3;
 // Of the video that viewer gateways pass on, while that is delayed. Each block that they miss crosses the link twice.
 constexpr double kMinBacklogShare = 0.05;
+constexpr double kMinCarriedShare = 0.5;
+// Their rate in one interval, with substreams and keyframes, over its mean.
+constexpr double kMaxCarrierFactor = 1.5;
 // The capacity grows by this share, times the intervals since the last episode: 7% after 2 s, and twofold after 6 s.
 constexpr double kProbeAcceleration = 0.0015;
 // By then, what the subscribers had in flight has left the link.
@@ -42,13 +47,12 @@ bool ViewerBudget::is_making_room() const { return capacity_ && episode_.interva
 
 std::optional<DataRate> ViewerBudget::get_archive_limit(MonotonicTime now) const {
   const double backlog_share = are_subscribers_delayed_ ? kMinBacklogShare : kBacklogFactor - 1;
-  const DataRate limit{std::llround(
-      8 * (kBacklogFactor * (mean_live_rate_ - mean_carriable_rate_) + backlog_share * mean_carriable_rate_))};
+  const DataRate limit{std::llround(8 * mean_live_rate_ * std::lerp(kBacklogFactor, backlog_share, carriable_share_))};
   return now < archive_limit_end_time_ && limit.bits_per_second > 0 ? std::optional(limit) : std::nullopt;
 }
 
 bool ViewerBudget::is_draining_backlog(MonotonicTime now) const {
-  return get_archive_limit(now) && !(are_subscribers_delayed_ && 2 * mean_carriable_rate_ > mean_live_rate_);
+  return get_archive_limit(now) && !(are_subscribers_delayed_ && carriable_share_ > kMinCarriedShare);
 }
 
 void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
@@ -60,9 +64,11 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   const double subscriber_rate = static_cast<double>(sample.subscriber_bytes - start.subscriber_bytes) / elapsed_s;
   mean_live_rate_ +=
       kMeanWeight * (static_cast<double>(sample.live_bytes - start.live_bytes) / elapsed_s - mean_live_rate_);
-  mean_carriable_rate_ +=
-      kMeanWeight *
-      (static_cast<double>(sample.carriable_bytes - start.carriable_bytes) / elapsed_s - mean_carriable_rate_);
+  if (const auto live_bytes = static_cast<double>(sample.live_bytes - start.live_bytes); live_bytes > 0) {
+    const double share = static_cast<double>(sample.carriable_bytes - start.carriable_bytes) / live_bytes;
+    if (!sample.is_interrupted || share > carriable_share_)
+      carriable_share_ += kMeanWeight * (share - carriable_share_);
+  }
   link_rate_ = archive_rate + subscriber_rate;
   mean_total_rate_ += kMeanWeight * (link_rate_ - mean_total_rate_);
   const bool is_delayed = std::exchange(min_delay_, Duration::max()) > kTargetDelay;
@@ -71,8 +77,10 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   const bool has_backlog = !capacity_ && (is_delayed || now < archive_limit_end_time_) &&
                            archive_rate > kMinProgressFactor * mean_live_rate_;
   // The subscribers' video is then the archive's copy too, so a limit on them would not speed up saving.
-  const bool is_carried = (is_delayed || is_relief_pending(now)) && 2 * mean_carriable_rate_ > mean_live_rate_;
+  const bool is_carried = (is_delayed || is_relief_pending(now)) && carriable_share_ > kMinCarriedShare;
   if (are_subscribers_delayed_ && (has_backlog || is_carried)) archive_limit_end_time_ = now + kArchiveLimitDuration;
+  // The backlog of an outage would otherwise fill the link before any delay shows.
+  if (sample.is_interrupted && carriable_share_ > kMinCarriedShare) archive_limit_end_time_ = now + kLiveDeadline;
   const double reserved_rate = (is_delayed ? kDrainFactor : 1) * mean_live_rate_;
   if (is_delayed && now >= archive_limit_end_time_ && archive_rate < kMinProgressFactor * mean_live_rate_ &&
       !backoff_.is_waiting(now))
@@ -91,7 +99,9 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
 void ViewerBudget::continue_episode(MonotonicTime now, double archive_rate, double subscriber_rate) {
   Episode& episode = episode_;
   if (episode.interval_count == 0) {
-    if (!capacity_ && subscriber_rate <= kMinSubscriberShare * (archive_rate + subscriber_rate)) return;
+    // What viewer gateways get is the archive's copy too, and a limit would free none of it.
+    const double viewer_rate = subscriber_rate - kMaxCarrierFactor * carriable_share_ * mean_live_rate_;
+    if (!capacity_ && viewer_rate <= kMinSubscriberShare * (archive_rate + subscriber_rate)) return;
     episode = {.subscriber_rate = subscriber_rate, .archive_rate = archive_rate};
     if (!capacity_) {
       log_warning_(fmt::format("saving is delayed: limiting the viewers' {:.1f} Mbit/s", subscriber_rate * 8e-6));

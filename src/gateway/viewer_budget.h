@@ -24,6 +24,8 @@ class ViewerBudget {
     std::uint64_t subscriber_bytes = 0;
     // The part of `live_bytes` that viewer gateways subscribe to, and so can pass on.
     std::uint64_t carriable_bytes = 0;
+    // As PeerMonitor::is_interrupted().
+    bool is_interrupted = false;
   };
 
   explicit ViewerBudget(const NodeContext& context) : log_warning_(context.log_warning) {}
@@ -68,7 +70,8 @@ class ViewerBudget {
   double limit_ = 0;
   // Of Sample::live_bytes.
   double mean_live_rate_ = 0;
-  double mean_carriable_rate_ = 0;
+  // Kept through an interruption, in which viewer gateways lose their subscriptions.
+  double carriable_share_ = 0;
   double mean_total_rate_ = 0;
   double link_rate_ = 0;
   bool are_subscribers_delayed_ = false;

@@ -149,6 +149,16 @@ TEST_P(DispatchCenter, ViewerThatStartsAtTheRadioGatewayIsSentBeyondItsUplink) {
   viewer.check_promises();
 }
 
+TEST_P(DispatchCenter, SlowArchiveDoesNotLimitTheFeedOfTheViewerGateways) {
+  cluster.get_status(0).link_rate.reset();
+  for (std::uint32_t node = 0; node < 3; ++node)
+    cluster.get_archive_host(node).endpoint->status.link_rate = DataRate{12'000'000};
+  for (int step = 0; step < 50; ++step) {
+    cluster.run_for(100ms);
+    ASSERT_EQ(get_metric(cluster.get_gateway(0), "uplink_viewers_limited"), 0) << step;
+  }
+}
+
 TEST(ViewerGateway, ViewerDoesNotBlameItsLineForAFaultOfTheSourcesLink) {
   for (const Duration duration : {2500ms, 6000ms}) {
     for (const bool is_cut : {true, false}) {

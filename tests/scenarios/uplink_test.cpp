@@ -31,13 +31,15 @@ TEST(NarrowUplinks, BacklogOfAWiredOutageDoesNotFreezeLiveVideo) {
   const std::string text = kSmallValley + make_event("throttle_wired", "gateway:0", 0, "rate_mbit_s = 4.5") +
                            make_event("kill", "gateway:1", 0) +
                            make_event("isolate_wired", "gateway:0", 1, "duration_s = 8");
-  const TemporaryDirectory directory;
-  const auto report = run_simulation(
-      parse_scenario(text, "scenario.toml",
-                     {"topology.viewer_gateway_count=2", "topology.archive_count=5", "duration_s=25", "drain_s=60"}),
-      {directory.get_path(), 1});
-  ASSERT_EQ(report.at("saved_ratio"), 1);
-  EXPECT_EQ(report.at("violations").at("slow_reroute"), 0);
+  for (const int seed : {1, 3, 11, 14}) {
+    const TemporaryDirectory directory;
+    const auto report = run_simulation(parse_scenario(text, "scenario.toml",
+                                                      {"topology.viewer_gateway_count=2", "topology.archive_count=5",
+                                                       "duration_s=25", "drain_s=60", fmt::format("seed={}", seed)}),
+                                       {directory.get_path(), 1});
+    EXPECT_EQ(report.at("saved_ratio"), 1) << seed;
+    EXPECT_EQ(report.at("violations").at("slow_reroute"), 0) << seed;
+  }
 }
 
 // All 24 cameras are nearest to gateway 0, whose link falls to two thirds of their 12 Mbit/s.
@@ -57,7 +59,8 @@ TEST(NarrowUplinks, SuddenShortageBehindViewerGatewaysMovesOnlySomeCameras) {
   }
   EXPECT_GE(cameras_by_gateway[0].size(), 7);
   EXPECT_GE(cameras_by_gateway[1].size(), 7);
-  EXPECT_GE(run.get_figure("/live_ratio_p1"), 0.85);
+  // Twelve maps gave 0.90 to 0.97, and 0.62 to 0.81 while such a shortage moved all cameras.
+  EXPECT_GE(run.get_figure("/viewable_ratio"), 0.85);
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
 }
 
