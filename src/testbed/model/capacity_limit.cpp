@@ -33,14 +33,21 @@ std::vector<std::vector<std::uint32_t>> find_conflict_discs(const Scenario& scen
   return discs;
 }
 
-FlowProblem make_flow_problem(const Scenario& scenario, const Topology& topology) {
+bool is_forwarding(const NodeFaults& faults) {
+  return !faults.is_down && !faults.is_paused && !faults.is_radio_isolated && !faults.is_wired_isolated;
+}
+
+FlowProblem make_flow_problem(const Scenario& scenario, const Topology& topology, const FaultSchedule* schedule) {
+  const auto get_faults = [&](const Site& site) { return schedule ? schedule->get_faults(site.id) : NodeFaults{}; };
   const RadioSettings& settings = scenario.radio;
   const RadioProperties radio{settings.fade_loss, settings.access_overhead, settings.has_mac_scheduler};
   FlowProblem problem;
   std::vector<std::uint32_t> first_radios;
   for (const Site& site : topology.sites) {
     const DataRate bitrate = site.id.role == Role::kCamera ? topology.camera_bitrates[site.id.index] : DataRate{};
-    problem.nodes.push_back({static_cast<double>(bitrate.bits_per_second) / 1e6, site.id.role == Role::kGateway});
+    problem.nodes.push_back(
+        {static_cast<double>(bitrate.bits_per_second) / 1e6 * get_faults(site).source.bitrate_factor,
+         site.id.role == Role::kGateway});
     first_radios.push_back(problem.resource_count);
     problem.resource_count += settings.get_radio_count(site.id.role);
   }
@@ -49,15 +56,17 @@ FlowProblem make_flow_problem(const Scenario& scenario, const Topology& topology
                                                 : std::vector<std::vector<std::uint32_t>>(topology.sites.size());
 
   for (std::uint32_t sender = 0; sender < topology.sites.size(); ++sender) {
-    if (problem.nodes[sender].is_sink) continue;
+    const NodeFaults faults = get_faults(topology.sites[sender]);
+    if (problem.nodes[sender].is_sink || !is_forwarding(faults)) continue;
     for (const RadioLink& link : topology.links[sender]) {
       const Role receiver_role = topology.sites[link.receiver].id.role;
-      if (receiver_role == Role::kCamera) continue;
-      LinkProperties properties{.sender = sender,
-                                .receiver = link.receiver,
-                                .sender_radio = first_radios[sender] + link.sender_radio,
-                                .rate_mbit_s = static_cast<double>(link.rate.bits_per_second) / 1e6,
-                                .mean_loss = 1 - link.reception_rate};
+      if (receiver_role == Role::kCamera || !is_forwarding(get_faults(topology.sites[link.receiver]))) continue;
+      LinkProperties properties{
+          .sender = sender,
+          .receiver = link.receiver,
+          .sender_radio = first_radios[sender] + link.sender_radio,
+          .rate_mbit_s = static_cast<double>(link.rate.bits_per_second) / 1e6 * faults.rate_factor,
+          .mean_loss = 1 - link.reception_rate};
       if (settings.is_half_duplex && (receiver_role == Role::kRelay || settings.has_mac_scheduler)) {
         properties.receiver_radio = first_radios[link.receiver] + link.receiver_radio;
       }
@@ -77,9 +86,14 @@ FlowProblem make_flow_problem(const Scenario& scenario, const Topology& topology
 
 }  // namespace
 
-CapacityLimit compute_capacity_limit(const Scenario& scenario, const Topology& topology) {
-  const ConcurrentFlow flow = solve_concurrent_flow(make_flow_problem(scenario, topology));
-  return {.total_mbit_s = flow.total_mbit_s, .bitrate_multiple = flow.demand_multiple};
+CapacityLimit compute_capacity_limit(const Scenario& scenario, const Topology& topology,
+                                     const FaultSchedule* schedule) {
+  const ConcurrentFlow flow = solve_concurrent_flow(make_flow_problem(scenario, topology, schedule));
+  CapacityLimit limit{.total_mbit_s = flow.total_mbit_s,
+                      .bitrate_multiple = flow.demand_multiple,
+                      .limited_camera_count = flow.limited_sources.size()};
+  for (const std::uint32_t sender : flow.limiting_senders) limit.limiting_nodes.push_back(topology.sites[sender].id);
+  return limit;
 }
 
 std::optional<double> find_reported_capacity_limit(const Scenario& scenario, const Topology& topology,
