@@ -20,29 +20,39 @@ constexpr Duration kMaxFirstRoundTrip = 1s;
 // After this long without any route, blocks are only spooled. Queued, they would flood the route when it returns.
 constexpr Duration kRouteTimeout = 1s;
 // Surcharges and delays count by their logarithms: a busy route outweighs a long detour to an idle gateway, but not to
-// a busy one.
-constexpr double kMetresPerLogLoad = 12'000;
-constexpr double kSurchargeScaleM = 1500;
-constexpr Duration kPriceScale = 30ms;
-constexpr double kSwitchMarginM = 1000;
-// Switches per second, per metre of gain beyond the margin. Between two loaded gateways, six times the first rate makes
-// the cameras oscillate. The second is added toward an idle gateway, and falls with its congestion and delay.
-constexpr double kLoadedSwitchRate = 6e-7;
-constexpr double kIdleSwitchRate = 3e-5;
-constexpr double kIdleSurchargeM = 10'000;
-constexpr double kPeakCostDecaySeconds = 4;
+// a busy one. The surcharge evens out the gateways' loads well before any is full, and the delay reacts to a fault.
+// The unit is the nearest gateway's distance, so that the prices' noise causes no detour on a small map.
+constexpr double kSurchargeWeight = 1.1;
+constexpr double kSurchargeScaleM = 3000;
+constexpr double kDelayWeight = 0.7;
+constexpr Duration kDelayScale = 300ms;
+constexpr double kPeakLoadDecaySeconds = 8;
+// While the primary's load falls, enough cameras have left. Its cost is then lower by this share of the fall.
+constexpr double kFallingLoadCredit = 0.3;
+constexpr double kSwitchMarginM = 3000;
+// The share of the cameras that move at once approaches the first value, with the gain in units of the second. As many
+// again follow in each such interval. Faster moves overload the other gateway before its price is known.
+constexpr double kMaxSwitchShare = 0.5;
+constexpr double kSwitchGainScaleM = 45'000;
+constexpr double kSwitchIntervalSeconds = 4;
 // The first gateway to answer need not be the nearest, so a camera that has just started moves sooner.
 constexpr std::uint64_t kStartupStatusCount = 16;
-// A difference that load cannot explain: the gateway has made itself a last resort.
+constexpr double kMinStartupGainM = 1000;
+// A gateway that is this much farther has made itself a last resort, whatever the loads are.
 constexpr double kImmediateSwitchMarginM = 150'000;
-// A camera that has left a failed gateway returns as if it gained at least this, so within 7 s if that one is idle.
-// The gateway has carried it before, and it returns once per failure, so this causes no oscillation.
-constexpr double kMinReturnGainM = 5000;
+// A camera that has left a failed gateway returns within this time once that is better at all. The gateway has carried
+// it before, and it returns once per failure, so this causes no oscillation.
+constexpr double kMaxReturnSeconds = 6;
 // Forces a switch, but ranks the gateway above one that is silent.
 constexpr double kArchivePenaltyM = 250'000;
 // Gateways notice the failure and the return of the archive itself at different times, which must move no camera.
 constexpr Duration kMinQuorumDisagreement = 2s;
 constexpr double kSilentGatewayPenaltyM = 1e6;
+
+double compute_load(const Route& route) {
+  return kSurchargeWeight * std::log1p(route.congestion_surcharge_m / kSurchargeScaleM) +
+         kDelayWeight * std::log1p(to_seconds(route.price) / to_seconds(kDelayScale));
+}
 
 }  // namespace
 
@@ -153,57 +163,78 @@ void GatewayClient::request_status() {
   if (primary_) contacts_[*primary_].status_time = kDistantPast;
 }
 
-void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
-  const double peak_decay = std::exp(-to_seconds(elapsed) / kPeakCostDecaySeconds);
-  const Route* best = nullptr;
-  double best_cost = std::numeric_limits<double>::max();
-  double primary_cost = std::numeric_limits<double>::max();
-  for (const Route& route : mesh_.get_routing_table().get_routes()) {
+double GatewayClient::compute_unloaded_cost_m(const Route& route) const {
+  const Contact& contact = contacts_.at(route.gateway);
+  return route.distance_m + double{route.airtime_surcharge_m} + route.uplink_surcharge_m +
+         (is_cut_off_from_archive(contact) || contact.is_turned_away ? kArchivePenaltyM : 0) +
+         (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
+}
+
+GatewayClient::Choice GatewayClient::find_best_gateway(Duration elapsed) {
+  const double peak_decay = std::exp(-to_seconds(elapsed) / kPeakLoadDecaySeconds);
+  const RoutingTable::Routes& routes = mesh_.get_routing_table().get_routes();
+  double min_unloaded_cost_m = HUGE_VAL;
+  for (const Route& route : routes) {
     if (!route.is_reachable()) continue;
-    Contact& contact = contacts_[route.gateway];
-    contact.peak_surcharge_m = std::max<double>(route.congestion_surcharge_m, contact.peak_surcharge_m * peak_decay);
-    contact.peak_price_s = std::max(to_seconds(route.price), contact.peak_price_s * peak_decay);
-    const double cost =
-        route.distance_m + double{route.uplink_surcharge_m} +
-        kMetresPerLogLoad * std::log1p((route.airtime_surcharge_m + route.congestion_surcharge_m) / kSurchargeScaleM) +
-        kMetresPerLogLoad * std::log1p(contact.peak_price_s / to_seconds(kPriceScale)) +
-        (is_cut_off_from_archive(contact) || contact.is_turned_away ? kArchivePenaltyM : 0) +
-        (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
-    if (route.gateway == primary_) primary_cost = cost;
-    if (cost < best_cost) {
+    const double load = compute_load(route);
+    double& peak_load = contacts_[route.gateway].peak_load;
+    peak_load = std::max(load, std::lerp(load, peak_load, peak_decay));
+    min_unloaded_cost_m = std::min(min_unloaded_cost_m, compute_unloaded_cost_m(route));
+  }
+
+  const Route* best = mesh_.get_routing_table().find_nearest_route();
+  if (!best) return {};
+  const double unit_m = best->distance_m;
+  double best_cost_m = HUGE_VAL;
+  double primary_cost_m = HUGE_VAL;
+  for (const Route& route : routes) {
+    if (!route.is_reachable()) continue;
+    double cost_m = compute_unloaded_cost_m(route);
+    if (cost_m > min_unloaded_cost_m + kImmediateSwitchMarginM) continue;
+    const double peak_load = contacts_.at(route.gateway).peak_load;
+    if (route.gateway == primary_) {
+      const double load = compute_load(route);
+      primary_cost_m = cost_m += unit_m * (load - kFallingLoadCredit * (peak_load - load));
+    } else {
+      cost_m += unit_m * peak_load;
+    }
+    if (cost_m < best_cost_m) {
       best = &route;
-      best_cost = cost;
+      best_cost_m = cost_m;
     }
   }
+  return {best, primary_cost_m - best_cost_m};
+}
+
+void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
+  const auto [best, gain_m] = find_best_gateway(elapsed);
   if (!best) {
     if (now - route_time_ > kRouteTimeout) primary_.reset();
     return;
   }
   route_time_ = now;
-  // Cameras move one by one, at a rate that grows with the gain, so that the costs can follow.
-  const double gain_m = primary_cost - best_cost;
-  const bool is_starting = status_counter_ < kStartupStatusCount && gain_m > kSwitchMarginM &&
-                           best->congestion_surcharge_m < kSwitchMarginM / 2;
-  const double rate_per_metre =
-      kLoadedSwitchRate + kIdleSwitchRate * std::exp(-contacts_[best->gateway].peak_surcharge_m / kIdleSurchargeM -
-                                                     contacts_[best->gateway].peak_price_s / to_seconds(kPriceScale));
+  const bool is_forced = std::isinf(gain_m);
+  const bool is_starting = status_counter_ < kStartupStatusCount;
   const bool is_returning = best->gateway == failed_primary_ && gain_m > 0;
-  const double switch_rate =
-      is_starting ? 1 : rate_per_metre * std::max(gain_m - kSwitchMarginM, is_returning ? kMinReturnGainM : 0);
-  // A uniform threshold spreads the cameras as independent draws would, but bounds each one's wait to 1 / switch_rate.
-  if (switch_progress_ == 0) switch_threshold_ = random_.draw_unit();
-  switch_progress_ = switch_rate > 0 ? switch_progress_ + to_seconds(elapsed) * switch_rate : 0;
-  if (gain_m > kImmediateSwitchMarginM || switch_progress_ > switch_threshold_) {
-    switch_progress_ = 0;
-    if (best->gateway == failed_primary_) {
-      failed_primary_.reset();
-    } else if (!failed_primary_ && gain_m > kImmediateSwitchMarginM && status_counter_ >= kStartupStatusCount) {
-      failed_primary_ = primary_;
-    }
-    primary_ = best->gateway;
-    contacts_[*primary_].primary_time = now;
-    request_status();
+  const double share = -kMaxSwitchShare * std::expm1(-std::max(0.0, gain_m - kSwitchMarginM) / kSwitchGainScaleM);
+  const bool is_nearer = gain_m > 0 && best->distance_m + kMinStartupGainM < get_route().distance_m;
+  const double switch_rate = share / kSwitchIntervalSeconds + (is_returning ? 1 / kMaxReturnSeconds : 0);
+  // A uniform threshold spreads the cameras as independent draws would, but bounds each one's wait.
+  switch_threshold_ -= to_seconds(elapsed) * switch_rate;
+  const bool is_switching = is_forced || (is_starting && is_nearer) || share > switch_threshold_;
+  if (is_switching || switch_rate == 0) switch_threshold_ = random_.draw_unit();
+  if (!is_switching) return;
+
+  if (best->gateway == failed_primary_) {
+    failed_primary_.reset();
+  } else if (!failed_primary_ && is_forced && !is_starting) {
+    failed_primary_ = primary_;
+    // It will come back without load.
+    if (primary_) contacts_[*primary_].peak_load = 0;
   }
+  primary_ = best->gateway;
+  contacts_[*primary_].primary_time = now;
+  request_status();
 }
 
 bool GatewayClient::is_connected() const {

@@ -53,14 +53,21 @@ class GatewayClient {
     // The first and the last feedback with that value.
     MonotonicTime quorum_change_time = kDistantPast;
     MonotonicTime feedback_time = kDistantPast;
-    // The route's recent peak congestion surcharge and price. A loaded gateway looks idle between bursts of
-    // synchronized keyframes.
-    double peak_surcharge_m = 0;
-    double peak_price_s = 0;
+    // The recent peak of the route's load. A loaded gateway looks idle between bursts of synchronized keyframes.
+    double peak_load = 0;
     MonotonicTime status_time = kDistantPast;
     MonotonicTime primary_time = kDistantPast;
   };
 
+  struct Choice {
+    // Null if no gateway is reachable.
+    const Route* route = nullptr;
+    // Over the primary. It is infinite if that has failed.
+    double gain_m = 0;
+  };
+
+  [[nodiscard]] double compute_unloaded_cost_m(const Route& route) const;
+  Choice find_best_gateway(Duration elapsed);
   [[nodiscard]] bool is_in_handshake(const Contact& contact) const;
   [[nodiscard]] bool is_answering(const Contact& contact) const;
   // Whether the gateway cannot save while another one can.
@@ -74,8 +81,7 @@ class GatewayClient {
   int max_unanswered_count_;
   MeshNode& mesh_;
   Random random_;
-  // The integral of the switch rate since another gateway became the better one.
-  double switch_progress_ = 0;
+  // A uniform draw, less the integral of the switch rate since another gateway became the better one.
   double switch_threshold_ = 0;
   std::map<GatewayId, Contact> contacts_;
   std::optional<GatewayId> primary_;

@@ -7,34 +7,32 @@
 namespace ridgeline {
 namespace {
 
-// The immediate part of a price spreads traffic over similar paths, before and after a queue has formed. It is small,
-// because idle neighbors learn a price late, and its fluctuations would draw packets to whichever knows the least.
-constexpr double kFullUtilizationPrice = 2;
-constexpr double kUtilizationExponent = 4;
-constexpr double kQueuePrice = 2;
+// The price that a constant load settles at. It is negligible below half load, and outweighs a branch of twenty more
+// hops before the radio is full. A queue adds to it without a bound, so prices differ even in an overload.
+constexpr double kFullUtilizationPrice = 20;
+constexpr double kUtilizationExponent = 6;
+constexpr double kPricePerQueueSecond = 40;
+// Most of it follows the load slowly. Distant forks and idle neighbors learn a price late, so its fluctuations would
+// swing traffic between branches, and draw packets to the neighbor that knows the least.
+constexpr double kMemorySeconds = 4;
+constexpr double kImmediateShare = 0.08;
+// A queue also raises the price at once, by the root of its delay in this unit.
 constexpr double kQueueDelayScaleSeconds = 0.1;
-// The lasting part grows exponentially with the load above the target, so it soon outweighs a branch of any length.
-// It also decays, which bounds it where no route is cheaper.
-constexpr double kTargetUtilization = 0.6;
-constexpr double kQueueLoad = 0.5;
-constexpr double kLogFactorPerLoad = 5;
-constexpr double kMaxLogFactor = 1.5;
-constexpr double kMemorySeconds = 5;
 
 }  // namespace
 
 void RadioPrices::update_price(MonotonicTime now, const ChannelScheduler& channel, Duration queue_delay) {
   Radio& radio = radios_[channel.get_radio_index()];
   const double elapsed_s = to_seconds(now - std::exchange(radio.update_time, now));
-  const double utilization = channel.get_meter().get_utilization();
-  const double queue_size = std::log1p(to_seconds(queue_delay) / kQueueDelayScaleSeconds);
-  // Whatever else limits a radio, such as the airtime that its battery can afford, belongs here as a lower target.
-  const double excess_load = std::max(0.0, utilization + kQueueLoad * queue_size - kTargetUtilization);
-  radio.log_factor = std::min(kMaxLogFactor, std::lerp(radio.log_factor, kLogFactorPerLoad * excess_load,
-                                                       elapsed_s / (elapsed_s + kMemorySeconds)));
-  const double immediate_price =
-      kFullUtilizationPrice * std::pow(utilization, kUtilizationExponent) + kQueuePrice * queue_size;
-  radio.price = (1 + immediate_price) * std::exp(radio.log_factor) - 1;
+  const double queue_s = to_seconds(queue_delay);
+  // Whatever else limits a radio, such as the airtime that its battery can afford, belongs here as a higher
+  // utilization.
+  const double load_price =
+      kFullUtilizationPrice * std::pow(channel.get_meter().get_utilization(), kUtilizationExponent) +
+      kPricePerQueueSecond * queue_s;
+  radio.mean_load_price = std::lerp(radio.mean_load_price, load_price, elapsed_s / (elapsed_s + kMemorySeconds));
+  radio.price =
+      (1 + radio.mean_load_price + kImmediateShare * load_price) * std::sqrt(1 + queue_s / kQueueDelayScaleSeconds) - 1;
   radio.reception_price = radio.price * channel.get_meter().get_reception_weight();
 }
 

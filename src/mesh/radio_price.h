@@ -22,8 +22,7 @@ class RadioPrices {
   struct Radio {
     double price = 0;
     double reception_price = 0;
-    // The logarithm of the factor that lasting load has added.
-    double log_factor = 0;
+    double mean_load_price = 0;
     MonotonicTime update_time = kDistantPast;
   };
 

@@ -21,7 +21,7 @@ constexpr double kMinPrimaryWeight = 1e-5;
 // A small congestion surcharge of this share of a hop's airtime lowers a weight by a factor of e. Large ones count by
 // their ratio, with that exponent, because their errors and delays grow with them.
 constexpr double kTemperature = 0.5;
-constexpr double kSurchargeExponent = 14;
+constexpr double kSurchargeExponent = 20;
 // The longer the beacon interval, the less an unused neighbor's offer is trusted. At this age it has risen halfway to
 // the mean of the current ones, but at most by that share of itself per second of the interval beyond the first.
 constexpr double kStaleOfferSeconds = 0.6;
@@ -38,7 +38,7 @@ constexpr double kSilentCost = 11.5;
 constexpr double kTypicalReceptionRate = 0.9;
 // A bypass pays this multiple of the route's whole congestion. A half-duplex radio pays much more: its silent links are
 // mostly waiting for airtime, of which a bypass would take more.
-constexpr double kBypassPriceWeight = 0.15;
+constexpr double kBypassPriceWeight = 0.3;
 constexpr double kHalfDuplexBypassPriceWeight = 4;
 constexpr double kRepeatedBypassCost = 3;
 // Keeps weights far above the least double.
