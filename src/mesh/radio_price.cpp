@@ -9,6 +9,7 @@ namespace {
 
 // The price that a constant load settles at. It is negligible below half load, and outweighs a branch of twenty more
 // hops before the radio is full. A queue adds to it without a bound, so prices differ even in an overload.
+// It counts in proportion to the utilization, because less traffic would not shorten a fade.
 constexpr double kFullUtilizationPrice = 20;
 constexpr double kUtilizationExponent = 6;
 constexpr double kPricePerQueueSecond = 40;
@@ -27,9 +28,9 @@ void RadioPrices::update_price(MonotonicTime now, const ChannelScheduler& channe
   const double queue_s = to_seconds(queue_delay);
   // Whatever else limits a radio, such as the airtime that its battery can afford, belongs here as a higher
   // utilization.
-  const double load_price =
-      kFullUtilizationPrice * std::pow(channel.get_meter().get_utilization(), kUtilizationExponent) +
-      kPricePerQueueSecond * queue_s;
+  const double utilization = channel.get_meter().get_utilization();
+  const double load_price = kFullUtilizationPrice * std::pow(utilization, kUtilizationExponent) +
+                            kPricePerQueueSecond * queue_s * utilization;
   radio.mean_load_price = std::lerp(radio.mean_load_price, load_price, elapsed_s / (elapsed_s + kMemorySeconds));
   radio.price =
       (1 + radio.mean_load_price + kImmediateShare * load_price) * std::sqrt(1 + queue_s / kQueueDelayScaleSeconds) - 1;
