@@ -38,7 +38,7 @@ constexpr double kSilentCost = 11.5;
 constexpr double kTypicalReceptionRate = 0.9;
 // A bypass pays this multiple of the route's whole congestion. A half-duplex radio pays much more: its silent links are
 // mostly waiting for airtime, of which a bypass would take more.
-constexpr double kBypassPriceWeight = 0.3;
+constexpr double kBypassPriceWeight = 0.6;
 constexpr double kHalfDuplexBypassPriceWeight = 4;
 constexpr double kRepeatedBypassCost = 3;
 // Keeps weights far above the least double.
