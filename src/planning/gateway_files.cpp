@@ -7,8 +7,21 @@
 #include "runtime/text_file.h"
 
 namespace ridgeline {
+namespace {
 
 namespace fs = std::filesystem;
+
+enum class Comparison : std::uint8_t { kEqual, kEquivalent, kChanged };
+
+Comparison compare_file(const fs::path& path, const GatewayFile& file) {
+  if (!file.needs_action && fs::exists(path) && fs::file_size(path) != file.content.size()) return Comparison::kChanged;
+  const SharedBytes bytes = read_binary_file(path);
+  if (view_text(bytes.view()) == file.content) return Comparison::kEqual;
+  return !file.needs_action || file.needs_action(view_text(bytes.view())) ? Comparison::kChanged
+                                                                          : Comparison::kEquivalent;
+}
+
+}  // namespace
 
 std::optional<std::pair<std::uint64_t, std::uint64_t>> find_file_identity(const fs::path& path) {
   struct stat status {};
@@ -18,18 +31,13 @@ std::optional<std::pair<std::uint64_t, std::uint64_t>> find_file_identity(const 
 
 void write_gateway_files(const fs::path& output_directory, const std::vector<NodeId>& gateways, const GatewayFile& file,
                          const std::function<void(NodeId)>& record_change) {
-  enum class Comparison : std::uint8_t { kEqual, kEquivalent, kChanged };
   // All comparisons come first, since a new file can reuse the identity of a replaced one.
   std::map<decltype(find_file_identity({})), Comparison> comparisons;
   std::vector<fs::path> outdated_paths;
   for (const NodeId gateway : gateways) {
     const fs::path path = output_directory / "nodes" / make_directory_name(gateway) / file.name;
-    const auto [entry, is_new] = comparisons.try_emplace(find_file_identity(path), Comparison::kEqual);
-    if (const SharedBytes bytes = is_new ? read_binary_file(path) : SharedBytes();
-        is_new && view_text(bytes.view()) != file.content) {
-      const bool needs_action = !file.needs_action || file.needs_action(view_text(bytes.view()));
-      entry->second = needs_action ? Comparison::kChanged : Comparison::kEquivalent;
-    }
+    const auto [entry, is_new] = comparisons.try_emplace(find_file_identity(path));
+    if (is_new) entry->second = compare_file(path, file);
     if (entry->second == Comparison::kChanged) record_change(gateway);
     if (entry->second != Comparison::kEqual) outdated_paths.push_back(path);
   }

@@ -1,5 +1,6 @@
 #include "planning/registry_recovery.h"
 
+#include <future>
 #include <sstream>
 
 #include "gateway/http/credentials.h"
@@ -173,13 +174,14 @@ bool has_registry_copy(const fs::path& output_directory, NodeId node) {
 
 Registry open_registry(const fs::path& output_directory, const Plan& plan, std::vector<std::string>& warnings) {
   const fs::path path = output_directory / kRegistryFile;
-  const std::vector<fs::path> directories = list_node_directories(output_directory);
+  auto directories_future = std::async(std::launch::async, list_node_directories, output_directory);
   if (!fs::exists(path)) {
-    if (directories.empty()) return make_registry(plan.center);
+    if (directories_future.get().empty()) return make_registry(plan.center);
     throw ConfigError(fmt::format("{} is missing, but {} is not empty; restore it, or every node gets a new ID and key",
                                   path.string(), (output_directory / "nodes").string()));
   }
   Registry registry = load_registry(path);
+  const std::vector<fs::path> directories = directories_future.get();
   const std::map<std::string, std::string> backup_files = registry.files;
   const std::int64_t backup_serial = registry.serial;
   const std::string backup_text = read_text_file(path);
