@@ -150,8 +150,13 @@ void FaultSchedule::set_lost(const std::vector<NodeId>& nodes, bool is_lost) {
   if (is_lost) lost_nodes_.insert(nodes.begin(), nodes.end());
 }
 
+void FaultSchedule::set_battery_empty(NodeId id, bool is_empty) {
+  empty_battery_nodes_.erase(id);
+  if (is_empty) empty_battery_nodes_.insert(id);
+}
+
 NodeFaults FaultSchedule::get_faults(NodeId id) const {
-  NodeFaults faults;
+  NodeFaults faults{.is_down = empty_battery_nodes_.contains(id)};
   for (std::size_t index = 0; index < states_.size(); ++index) {
     const EventState& state = states_[index];
     if (state.is_active && std::ranges::binary_search(state.nodes, id))

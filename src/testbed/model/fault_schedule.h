@@ -12,7 +12,7 @@ namespace ridgeline {
 
 // The combined effect on one node of every fault in force. Overlapping faults are undone independently.
 struct NodeFaults {
-  // By kill, power_loss, wipe or rollback.
+  // By kill, power_loss, wipe, rollback or an empty battery.
   bool is_down = false;
   bool is_paused = false;
   bool is_radio_isolated = false;
@@ -71,6 +71,7 @@ class FaultSchedule {
   // For the nodes of a host that `up` has lost, and those that a rollout has stopped. They count as down in
   // compute_reachability(), and only there.
   void set_lost(const std::vector<NodeId>& nodes, bool is_lost);
+  void set_battery_empty(NodeId id, bool is_empty);
 
   [[nodiscard]] NodeFaults get_faults(NodeId id) const;
   // By CameraId: whether the camera runs and has a path of two-way links, over running relays, to a running gateway
@@ -97,6 +98,7 @@ class FaultSchedule {
   std::multimap<Duration, Entry> entries_;
   std::vector<EventState> states_;
   std::set<NodeId> lost_nodes_;
+  std::set<NodeId> empty_battery_nodes_;
 };
 
 }  // namespace ridgeline

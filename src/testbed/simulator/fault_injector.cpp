@@ -1,27 +1,32 @@
 #include "testbed/simulator/fault_injector.h"
 
+#include "testbed/simulator/simulated_batteries.h"
 #include "testbed/simulator/simulated_fleet.h"
 #include "testbed/viewers/viewers.h"
 
 namespace ridgeline {
 
 FaultInjector::FaultInjector(const Scenario& scenario, FaultSchedule& schedule, Cluster& cluster, HistoryWriter& writer,
-                             SimulatedFleet* fleet)
+                             SimulatedFleet* fleet, SimulatedBatteries* batteries)
     : scenario_(scenario),
       schedule_(schedule),
       cluster_(cluster),
       writer_(writer),
       recorder_(schedule, writer),
       fleet_(fleet),
-      fleet_tick_time_(fleet != nullptr ? 0us : Duration::max()) {}
+      fleet_tick_time_(fleet != nullptr ? 0us : Duration::max()),
+      batteries_(batteries) {}
 
 void FaultInjector::run_until(Duration end_time) {
   while (cluster_.get_time() < end_time) {
-    Duration stop_time = std::min({end_time, schedule_.get_next_time(), fleet_tick_time_});
+    const Duration battery_tick_time = batteries_ != nullptr ? batteries_->get_tick_time() : Duration::max();
+    Duration stop_time = std::min({end_time, schedule_.get_next_time(), fleet_tick_time_, battery_tick_time});
     for (const auto& [id, deadline] : power_loss_deadlines_) stop_time = std::min(stop_time, deadline);
     cluster_.run_until(stop_time);
     apply_due_events();
     if (cluster_.get_time() >= fleet_tick_time_) run_fleet_tick();
+    if (cluster_.get_time() >= battery_tick_time && batteries_->run_tick(cluster_, schedule_, writer_))
+      recorder_.record_reachability(cluster_.get_time());
   }
 }
 

@@ -5,6 +5,7 @@
 
 namespace ridgeline {
 
+class SimulatedBatteries;
 class SimulatedFleet;
 
 // A disk operation takes no virtual time, so a power loss between two steps would never interrupt one. Instead it
@@ -16,7 +17,7 @@ class FaultInjector {
  public:
   // Every argument must outlive the injector. Management events need `fleet`.
   FaultInjector(const Scenario& scenario, FaultSchedule& schedule, Cluster& cluster, HistoryWriter& writer,
-                SimulatedFleet* fleet = nullptr);
+                SimulatedFleet* fleet = nullptr, SimulatedBatteries* batteries = nullptr);
 
   // Runs the cluster like Cluster::run_until(), and applies each event after the step in which it is due.
   void run_until(Duration end_time);
@@ -34,6 +35,7 @@ class FaultInjector {
   FaultRecorder recorder_;
   SimulatedFleet* fleet_;
   Duration fleet_tick_time_;
+  SimulatedBatteries* batteries_;
   // By event index and node.
   std::map<std::pair<std::size_t, NodeId>, std::vector<SimulatedFileSystem::Snapshot>> snapshots_;
   // When each power loss that has begun is finished at the latest.

@@ -33,6 +33,7 @@ RunPlan::RunPlan(Scenario run_scenario, UpOptions run_options)
   if (scenario.wired_delay > Duration{})
     scenario.throw_error("wired.delay_ms", "needs a simulated network; use `simulate`");
   if (scenario.radio.channel_count > 0) scenario.throw_error("radio.channels", "needs `simulate`");
+  if (scenario.power) scenario.throw_error("power", "needs `simulate`");
   if (scenario.archive.disk_count > 0) scenario.throw_error("archive.disk_count", "needs `simulate`");
   if (scenario.archive.changes_nodes())
     scenario.throw_error("archive", "has add_at_s, retire_at_s or remove_at_s, which need `simulate`");

@@ -1,0 +1,68 @@
+#include "testbed/simulator/simulated_batteries.h"
+
+#include <nlohmann/json.hpp>
+
+namespace ridgeline {
+namespace {
+
+// Of the batteries' clock.
+constexpr double kTickSeconds = 300;
+
+double sum_transmit_seconds(const NodeUsage& usage) {
+  double transmit_s = 0;
+  for (const RadioAirtime& radio : usage.radios)
+    transmit_s += radio.sum_seconds(AirtimeUse::kMainStream, AirtimeUse::kOtherFrames);
+  return transmit_s;
+}
+
+}  // namespace
+
+SimulatedBatteries::SimulatedBatteries(const Scenario& scenario, const Topology& topology)
+    : scenario_(scenario),
+      relays_(topology.get_node_count(Role::kRelay), {BatteryModel(*scenario.power)}),
+      tick_time_(scenario.warmup),
+      last_tick_time_(round_up_to_step(scenario.warmup)) {}
+
+bool SimulatedBatteries::run_tick(Cluster& cluster, FaultSchedule& schedule, HistoryWriter& writer) {
+  const Duration now = cluster.get_time();
+  const Duration interval = now - std::exchange(last_tick_time_, now);
+  const double time_scale = scenario_.power->time_scale;
+  const double hour = to_seconds(now - scenario_.warmup) * time_scale / 3600;
+  const Duration end_time = scenario_.get_interval_end();
+  tick_time_ = now >= end_time
+                   ? Duration::max()
+                   : std::min(end_time, now + std::clamp<Duration>(from_seconds(kTickSeconds / time_scale), kStep, 1s));
+  bool has_changed = false;
+  for (NodeId id{Role::kRelay, 0}; id.index < relays_.size(); ++id.index) {
+    RelayBattery& relay = relays_[id.index];
+    SimulatedHost& host = cluster.get_host(id);
+    const double total_transmit_s = sum_transmit_seconds(host.get_usage());
+    const double transmit_s = total_transmit_s - std::exchange(relay.transmit_s, total_transmit_s);
+    const auto wakeup_count =
+        static_cast<double>(host.get_poll_count() - std::exchange(relay.poll_count, host.get_poll_count()));
+    if (interval <= 0us) continue;
+    const bool was_empty = relay.model.is_empty();
+    relay.model.advance_to_hour(
+        hour, host.get_faults().is_down ? 0 : relay.model.compute_load_w(interval, transmit_s, wakeup_count));
+    relay.min_charge_ratio = std::min(relay.min_charge_ratio, relay.model.get_charge_ratio());
+    if (relay.model.is_empty() == was_empty) continue;
+    has_changed = true;
+    writer.write_fault(now, to_string(Action::kKill), std::vector{id}, /*is_undo=*/was_empty);
+    schedule.set_battery_empty(id, !was_empty);
+    host.set_faults(schedule.get_faults(id));
+  }
+  return has_changed;
+}
+
+void SimulatedBatteries::add_report_fields(nlohmann::ordered_json& fields) const {
+  std::vector<double> min_charge_ratios(relays_.size());
+  std::ranges::transform(relays_, min_charge_ratios.begin(), &RelayBattery::min_charge_ratio);
+  fields["empty_battery_count"] = std::ranges::count(min_charge_ratios, 0.0);
+  if (relays_.empty()) return;
+  std::ranges::sort(min_charge_ratios);
+  fields["lowest_charge_ratio"] = {{"min", min_charge_ratios.front()},
+                                   {"p1", min_charge_ratios[relays_.size() / 100]},
+                                   {"p50", min_charge_ratios[relays_.size() / 2]}};
+}
+
+}  // namespace ridgeline

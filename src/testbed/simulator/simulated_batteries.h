@@ -1,0 +1,38 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "testbed/model/battery_model.h"
+#include "testbed/simulator/cluster.h"
+
+namespace ridgeline {
+
+// The relays' batteries of a scenario with [power]. They drain during the measured interval only.
+class SimulatedBatteries {
+ public:
+  // `scenario` must outlive the batteries.
+  SimulatedBatteries(const Scenario& scenario, const Topology& topology);
+
+  // When run_tick() must next be called, or Duration::max().
+  [[nodiscard]] Duration get_tick_time() const { return tick_time_; }
+  // Stops the relays that have run out, and starts those that have recharged. Returns whether there were any.
+  bool run_tick(Cluster& cluster, FaultSchedule& schedule, HistoryWriter& writer);
+  void add_report_fields(nlohmann::ordered_json& fields) const;
+
+ private:
+  struct RelayBattery {
+    BatteryModel model;
+    // The host's totals at the last tick.
+    double transmit_s = 0;
+    std::uint64_t poll_count = 0;
+    double min_charge_ratio = 1;
+  };
+
+  const Scenario& scenario_;
+  // By relay index.
+  std::vector<RelayBattery> relays_;
+  Duration tick_time_;
+  Duration last_tick_time_;
+};
+
+}  // namespace ridgeline
