@@ -1,5 +1,6 @@
 // The HTTP API of docs/openapi.yaml.
 import type { WireCause } from "../stream/messages";
+import { parseJsonList } from "./time_slices";
 
 export const REQUEST_TIMEOUT_MS = 10_000;
 
@@ -182,6 +183,8 @@ export interface RequestOptions {
   /** The request outlives the page. */
   keepalive?: boolean;
   cache?: "default";
+  /** The response is a list that may be long, and its items start with this key. The result is then the list. */
+  firstItemKey?: string;
   /** Replaces the default timeout. */
   signal?: AbortSignal;
 }
@@ -217,7 +220,13 @@ export async function sendRequest(url: string, options: RequestOptions = {}): Pr
 }
 
 export async function requestJson<T>(url: string, options?: RequestOptions): Promise<T> {
-  return (await (await sendRequest(url, options)).json().catch(throwUnreachable)) as T;
+  const response = await sendRequest(url, options);
+  const key = options?.firstItemKey;
+  const result = key ? response.text().then((text) => parseJsonList(text, key)) : response.json();
+  const body = (await result.catch(throwUnreachable)) as T;
+  // A failover may have aborted the request during a long parse.
+  if (key && options.signal?.aborted) throwUnreachable();
+  return body;
 }
 
 export function describeError(error: unknown): string {

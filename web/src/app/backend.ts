@@ -2,6 +2,7 @@ import { batch, computed, signal } from "@preact/signals";
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { IncidentStore } from "../incidents/incident_store";
+import { prepareWorkingRelays } from "../map/diagnosis";
 import { listNodeProblems } from "../map/fleet";
 import { getNowMs } from "../stream/clock";
 import { ViewerClient } from "../stream/viewer_client";
@@ -21,7 +22,9 @@ import {
   type Terrain,
 } from "./api";
 import { GroupStore } from "./groups";
+import { OverlayMap } from "./overlay_map";
 import { endSession, listOrigins, session, suspendSession } from "./session";
+import { indexInSlices, yieldToBrowser } from "./time_slices";
 
 const CONNECTION_POLL_INTERVAL_MS = 100;
 const STATUS_INTERVAL_MS = 2000;
@@ -36,6 +39,7 @@ const RETRY_INTERVAL_MS = 2000;
 const FAILOVER_RETRY_INTERVAL_MS = 250;
 /** A smaller difference between a camera's dates and the gateway's UTC is the uncertainty of the two estimates. */
 const MIN_CAMERA_CLOCK_ERROR_MS = 3000;
+const LONG_LIST_LENGTH = 5000;
 const nameCollator = new Intl.Collator(undefined, { numeric: true });
 
 let tickerWorker: Worker | undefined;
@@ -61,29 +65,28 @@ export class Backend {
   readonly areListsLoaded = computed(() => this.cameras.value !== null && this.listedSites.value !== null);
   /** A steerable camera's site has its current bearing and field of view. Empty until both lists are loaded. */
   readonly sites = computed<ReadonlyMap<string, Site>>(() => {
-    const sites = indexByNode((this.cameras.value && this.listedSites.value) ?? []);
-    for (const { id, tilt_deg } of this.terrain.value?.cameras ?? []) {
-      const site = sites.get(`camera:${id}`);
-      if (site) sites.set(site.node, { ...site, tilt_deg });
-    }
+    if (!this.areListsLoaded.value) return new Map();
+    const sites = this.surveyedSites.value;
+    const aimed = new Map<string, Site>();
     for (const { id, steering } of this.cameras.value ?? []) {
       const site = sites.get(`camera:${id}`);
       const { bearing_deg = null, field_of_view_deg = null, tilt_deg } = steering?.pose ?? {};
       if (site && (steering ?? site.steerable))
-        sites.set(site.node, { ...site, bearing_deg, field_of_view_deg, tilt_deg });
+        aimed.set(site.node, { ...site, bearing_deg, field_of_view_deg, tilt_deg });
     }
-    return sites;
+    return new OverlayMap(sites, aimed);
   });
+  /** With the terrain's tilts. */
+  private readonly surveyedSites = signal<ReadonlyMap<string, Site>>(new Map());
   private readonly camerasLoadTimeMs = signal(0);
   /** Requests can fail while the WebSocket works. */
   readonly areCamerasOutdated = signal(false);
-  private readonly relayReports = signal({ relays: [] as Relay[], loadTimeMs: 0 });
   /** Their ages count from the same moment as those in `cameras`, although the two are polled separately. */
-  readonly relays = computed<ReadonlyMap<string, Relay>>(() => {
-    const { relays, loadTimeMs } = this.relayReports.value;
-    const offsetMs = this.camerasLoadTimeMs.value - loadTimeMs;
-    return indexByNode(relays.map((relay) => ({ ...relay, age_ms: Math.max(0, relay.age_ms + offsetMs) })));
-  });
+  readonly relays = signal<ReadonlyMap<string, Relay>>(new Map());
+  /** The ages as reported, in the order of `relays`. */
+  private relayReports = { agesMs: [] as number[], loadTimeMs: 0 };
+  /** The views that diagnose routes. */
+  private relayPollerCount = 0;
   readonly nodes = signal<ReadonlyMap<string, FleetNode>>(new Map());
   readonly nodeProblems = computed(() =>
     listNodeProblems(this.nodes.value, this.cameras.value ?? [], this.relays.value),
@@ -224,15 +227,27 @@ export class Backend {
   }
 
   startPollingRelays(): () => void {
-    return this.startPolling(RELAYS_INTERVAL_MS, async () => {
-      const { relays } = await this.callApi<{ relays: Relay[] }>("relays");
-      this.relayReports.value = { relays, loadTimeMs: getNowMs() };
+    ++this.relayPollerCount;
+    const stop = this.startPolling(RELAYS_INTERVAL_MS, async () => {
+      const list = await this.callApi<Relay[]>("relays", { firstItemKey: "node" });
+      const reports = { agesMs: list.map(({ age_ms }) => age_ms), loadTimeMs: getNowMs() };
+      const relays = await indexInSlices(list, getNode);
+      this.relayReports = reports;
+      this.alignRelayAges(relays);
+      this.relays.value = relays;
     });
+    return () => {
+      --this.relayPollerCount;
+      stop();
+    };
   }
 
   startPollingNodes(): () => void {
     return this.startPolling(NODES_INTERVAL_MS, async () => {
-      this.nodes.value = indexByNode((await this.callApi<{ nodes: FleetNode[] }>("nodes")).nodes);
+      this.nodes.value = await indexInSlices(
+        await this.callApi<FleetNode[]>("nodes", { firstItemKey: "node" }),
+        getNode,
+      );
     });
   }
 
@@ -291,24 +306,47 @@ export class Backend {
     return socket;
   }
 
+  /** In place, since copying a state's relays at each poll of the cameras would stall the video. */
+  private alignRelayAges(relays: ReadonlyMap<string, Relay>): void {
+    const { agesMs, loadTimeMs } = this.relayReports;
+    const offsetMs = this.camerasLoadTimeMs.peek() - loadTimeMs;
+    let index = 0;
+    for (const relay of relays.values()) relay.age_ms = Math.max(0, (agesMs[index++] ?? 0) + offsetMs);
+  }
+
   private async loadCameras(): Promise<void> {
-    const { cameras } = await this.callApi<{ cameras: Camera[] }>("cameras");
+    const cameras = await this.callApi<Camera[]>("cameras", { firstItemKey: "id" });
+    // Sorting takes linear time if the order is that of the previous list.
+    const byId = new Map(cameras.map((camera) => [camera.id, camera]));
+    const known = (this.cameras.peek() ?? []).flatMap(({ id }) => byId.get(id) ?? []);
+    const sorted = (known.length === cameras.length ? known : cameras).sort((left, right) =>
+      nameCollator.compare(left.name, right.name),
+    );
+    if (cameras.length > LONG_LIST_LENGTH)
+      await (this.relayPollerCount > 0 ? prepareWorkingRelays(sorted) : yieldToBrowser());
     batch(() => {
-      this.cameras.value = cameras.sort((left, right) => nameCollator.compare(left.name, right.name));
+      this.cameras.value = sorted;
       this.camerasLoadTimeMs.value = getNowMs();
+      this.alignRelayAges(this.relays.peek());
     });
   }
 
   private async loadSites(): Promise<void> {
-    const [{ sites }, terrain] = await Promise.all([
-      this.callApi<{ sites: Site[] }>("sites"),
+    const [sites, terrain] = await Promise.all([
+      this.callApi<Site[]>("sites", { firstItemKey: "node" }),
       // The console works without terrain.
       this.callApi<Terrain>("terrain").catch((error: unknown) =>
         hasErrorCode(error, "no_terrain") ? null : this.terrain.peek(),
       ),
     ]);
+    const surveyed = await indexInSlices(sites, getNode);
+    for (const { id, tilt_deg } of terrain?.cameras ?? []) {
+      const site = surveyed.get(`camera:${id}`);
+      if (site) surveyed.set(site.node, { ...site, tilt_deg });
+    }
     batch(() => {
       this.listedSites.value = sites;
+      this.surveyedSites.value = surveyed;
       if (terrain?.version !== this.terrain.peek()?.version) this.terrain.value = terrain;
     });
   }
@@ -322,9 +360,7 @@ export class Backend {
   }
 }
 
-function indexByNode<T extends { node: string }>(items: T[]): Map<string, T> {
-  return new Map(items.map((item) => [item.node, item]));
-}
+const getNode = ({ node }: { node: string }): string => node;
 
 export const BackendContext = createContext<Backend | null>(null);
 

@@ -11,6 +11,9 @@ function splitWords(text: string): string[] {
 
 /** Lower is better. Returns Infinity unless every word is one of the IDs or occurs in the name. */
 function rankMatch({ id, site_id, name }: Searchable, words: string[]): number {
+  // Most sites fail this test, which is far cheaper. Only text beyond ASCII can match without passing it.
+  const text = `${name} ${site_id} ${id ?? ""}`.toLowerCase();
+  if (!words.every((word) => text.includes(word)) && /^[ -~]*$/.test(text)) return Infinity;
   const nameWords = splitWords(name);
   if (nameWords.join(" ") === words.join(" ")) return -2;
   if (splitWords(site_id).join(" ") === words.join(" ")) return -1;

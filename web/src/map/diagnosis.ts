@@ -1,4 +1,5 @@
 import type { Camera, Relay } from "../app/api";
+import { yieldToBrowser } from "../app/time_slices";
 
 /** A relay reports every 30 s, with one interval of up to 35 s after its boot, and within 5 s of a link's failure. */
 export const REPORT_TIMEOUT_MS = 37_000;
@@ -6,6 +7,7 @@ export const REPORT_TIMEOUT_MS = 37_000;
 const MAX_REPORT_AGE_MS = 2 * REPORT_TIMEOUT_MS;
 /** A report that arrived this soon after the camera's last picture may predate the failure. */
 const REPORT_TRANSIT_MS = 1000;
+const SLICE_CAMERA_COUNT = 2000;
 
 /** Queueing delays from which a relay is busy, and a bottleneck. A keyframe alone causes tens of milliseconds. */
 export const DELAY_THRESHOLDS_MS = { fair: 50, poor: 150 };
@@ -46,13 +48,26 @@ export function listRouteNodes(camera: Camera): string[] {
 
 const workingRelaysByCameras = new WeakMap<Camera[], Set<string>>();
 
+function addWorkingRelays(cameras: Camera[], relays: Set<string>): Set<string> {
+  for (const { stall_cause, route } of cameras) if (!stall_cause) for (const relay of route) relays.add(relay);
+  return relays;
+}
+
 /** The relays that carry a live camera. The result is cached, since each dark camera's diagnosis needs it. */
 export function listWorkingRelays(cameras: Camera[]): Set<string> {
-  const relays =
-    workingRelaysByCameras.get(cameras) ??
-    new Set(cameras.flatMap((camera) => (camera.stall_cause ? [] : camera.route)));
+  const relays = workingRelaysByCameras.get(cameras) ?? addWorkingRelays(cameras, new Set());
   workingRelaysByCameras.set(cameras, relays);
   return relays;
+}
+
+/** Fills that cache in short tasks. */
+export async function prepareWorkingRelays(cameras: Camera[]): Promise<void> {
+  const relays = new Set<string>();
+  for (let index = 0; index < cameras.length; index += SLICE_CAMERA_COUNT) {
+    addWorkingRelays(cameras.slice(index, index + SLICE_CAMERA_COUNT), relays);
+    await yieldToBrowser();
+  }
+  workingRelaysByCameras.set(cameras, relays);
 }
 
 /** A rate of 0 means that the link has failed. Recovery is not reported early, so a later picture overrides it. */

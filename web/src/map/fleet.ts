@@ -48,6 +48,7 @@ export function listNodeProblems(
   cameras: Camera[],
   relays: ReadonlyMap<string, Relay>,
 ): Map<string, NodeProblem> {
+  if (nodes.size === 0) return new Map();
   const outages = findOutages(nodes, cameras, relays);
   const describeProblems = ({ node, battery_percent, temperature_c }: FleetNode): string =>
     [
@@ -59,6 +60,13 @@ export function listNodeProblems(
       .join(", ");
   const problems = new Map<string, NodeProblem>();
   for (const entry of nodes.values()) {
+    const { node, battery_percent, temperature_c } = entry;
+    if (
+      !outages.has(node) &&
+      (battery_percent ?? 100) >= MIN_BATTERY_PERCENT &&
+      (temperature_c ?? 0) <= MAX_TEMPERATURE_C
+    )
+      continue;
     const text = describeProblems(entry);
     if (text) problems.set(entry.node, { text, isDown: outages.has(entry.node) });
   }

@@ -88,6 +88,13 @@ function isInVerticalView(
 export const isHidden = (sightline: Sightline | undefined, plumeHeightM: number): boolean =>
   sightline !== undefined && sightline.hidden_height_m > plumeHeightM;
 
+const computeLatitudeDistanceKm = (site: Site, point: GeoPoint): number =>
+  Math.abs(site.latitude_deg - point.lat) * RADIANS_PER_DEGREE * EARTH_RADIUS_KM;
+
+/** A quick selection by latitude, which includes every site within `rangeKm`. */
+export const listSitesNear = (sites: Site[], point: GeoPoint, rangeKm: number): Site[] =>
+  sites.filter((site) => computeLatitudeDistanceKm(site, point) <= rangeKm);
+
 /** Lists the cameras whose view cone holds `spot`, hidden or not, nearest first, and then those that may face it. */
 export function findSightings(
   sites: Iterable<Site>,
@@ -119,8 +126,12 @@ export function findSightings(
 
 /** Returns the distance from `point` to the nearest site, or 0 if there is none. */
 export function findSiteDistanceKm(sites: Iterable<Site>, point: GeoPoint): number {
-  const distancesKm = Array.from(sites, (site) => computeCourse(getPosition(site), point).distanceKm);
-  return distancesKm.reduce((min, distanceKm) => Math.min(min, distanceKm), distancesKm[0] ?? 0);
+  let minKm = Infinity;
+  for (const site of sites) {
+    if (computeLatitudeDistanceKm(site, point) < minKm)
+      minKm = Math.min(minKm, computeCourse(getPosition(site), point).distanceKm);
+  }
+  return minKm === Infinity ? 0 : minKm;
 }
 
 /** Returns a point near the sites that differs from `point` only in signs or in the order of its coordinates. */

@@ -34,6 +34,13 @@ export const COLORS = {
 export const LINK_THRESHOLDS = { good: 0.75, fair: 0.55 };
 export const LOAD_THRESHOLDS = { fair: 0.6, poor: 0.85 };
 const MAX_LABEL_COUNT = 60;
+/** Covers a short view cone. */
+const VIEW_MARGIN_PX = 70;
+/** A shorter link is hidden under its ends. */
+const MIN_LINE_LENGTH_PX = 6;
+const CELL_SIZES_PX = { cone: 12, camera: 6, relay: 4 };
+/** With more in view, cameras at their full size would cover the mesh. */
+const MAX_SPARSE_SITE_COUNT = 5000;
 /** A great circle is curved on the map. */
 const BEARING_DISTANCES_KM = [0, 5, 10, 20, 30, 40, 60, 80];
 const MAX_BOTTLENECK_LABEL_COUNT = 3;
@@ -91,9 +98,17 @@ function getLoadColor({ utilization, queue_delay_ms }: Relay): string {
   return exceeds("poor") ? COLORS.poor : exceeds("fair") ? COLORS.fair : COLORS.good;
 }
 
+type Steps = Generator<undefined, void>;
+
 /** Paints one frame of the map. */
 export class MapPainter {
   private readonly points = new Map<string, Point>();
+  /** The nodes in the viewport or near it. */
+  private readonly visiblePoints: [string, Point][] = [];
+  /** Those of them that need attention. */
+  private readonly markedPoints: [string, Point][] = [];
+  /** What each kind of mark has covered. At a small scale, thousands would fall on the same pixels. */
+  private readonly usedCells = new Set<number>();
   private readonly pixelsPerKm: number;
   private readonly labelBoxes: DOMRect[] = [];
 
@@ -102,29 +117,63 @@ export class MapPainter {
     private readonly viewport: Viewport,
     private readonly scene: Scene,
   ) {
-    for (const site of scene.sites.values()) this.points.set(site.node, viewport.project(getPosition(site)));
     const { southWest, northEast } = viewport;
     const center = { lat: (southWest.lat + northEast.lat) / 2, lng: southWest.lng };
     this.pixelsPerKm = viewport.project(center).y - viewport.project(movePoint(center, 0, 1)).y;
   }
 
-  paint(): void {
-    const { context, scene } = this;
+  /** Yields after each site, link or route, so that the caller can divide the work. */
+  *paint(): Steps {
+    const { context, scene, viewport } = this;
+    for (const site of scene.sites.values()) {
+      const point = viewport.project(getPosition(site));
+      this.points.set(site.node, point);
+      if (this.isNearView(point, point)) this.visiblePoints.push([site.node, point]);
+      yield;
+    }
     context.lineCap = context.lineJoin = "round";
     context.font = "12px system-ui, sans-serif";
     this.paintGrid();
-    this.paintCones();
+    yield* this.paintCones();
     // A selection stands out against a fainter mesh.
     const emphasis = scene.diagnosis || scene.spot || scene.bearings.length > 0 ? 0.45 : 1;
-    if (scene.layers.links) this.paintLinks(emphasis);
-    if (scene.layers.routes) this.paintRoutes(emphasis);
+    if (scene.layers.links) yield* this.paintLinks(emphasis);
+    if (scene.layers.routes) yield* this.paintRoutes(emphasis);
     if (scene.diagnosis) this.paintDiagnosis(scene.diagnosis);
-    this.paintSites();
+    yield* this.paintSites();
     this.paintBearings();
     if (scene.region) this.paintRegion(scene.region);
     if (scene.fix) this.paintFix(scene.fix);
     else if (scene.spot) this.paintSpot(this.viewport.project(scene.spot));
+    yield;
     this.paintLabels();
+  }
+
+  /** Whether the rectangle with these corners is. */
+  private isNearView(first: Point, second: Point): boolean {
+    const { width, height } = this.viewport;
+    return (
+      Math.max(first.x, second.x) > -VIEW_MARGIN_PX &&
+      Math.min(first.x, second.x) < width + VIEW_MARGIN_PX &&
+      Math.max(first.y, second.y) > -VIEW_MARGIN_PX &&
+      Math.min(first.y, second.y) < height + VIEW_MARGIN_PX
+    );
+  }
+
+  private isLineVisible(from: Point | undefined, to: Point | undefined): boolean {
+    return (
+      !!from &&
+      !!to &&
+      this.isNearView(from, to) &&
+      Math.abs(from.x - to.x) + Math.abs(from.y - to.y) >= MIN_LINE_LENGTH_PX
+    );
+  }
+
+  /** Returns false if such a mark is there already. Requires a point near the view. */
+  private claimCell({ x, y }: Point, sizePx: number): boolean {
+    const [column, row] = [Math.floor((x + VIEW_MARGIN_PX) / sizePx), Math.floor((y + VIEW_MARGIN_PX) / sizePx)];
+    const { size } = this.usedCells;
+    return this.usedCells.add((4096 * sizePx + row) * 4096 + column).size > size;
   }
 
   private strokeLines(lines: (Point | undefined)[][], color: string, width: number, alpha = 1): void {
@@ -172,16 +221,22 @@ export class MapPainter {
   }
 
   /** Cones are short, except that of the selected camera, because hundreds at full range would cover the map. */
-  private paintCones(): void {
+  private *paintCones(): Steps {
     const { context, scene } = this;
     const shortRadius = Math.min(Math.max(1.5 * this.pixelsPerKm, 16), 70);
     for (const { node, bearing_deg, field_of_view_deg } of scene.sites.values()) {
+      yield;
+      if (bearing_deg === null || field_of_view_deg === null || isRemovedCamera(node, scene.cameras)) continue;
       const center = this.points.get(node);
       const isSelected = node === scene.selectedNode;
       const isSighting = scene.sightingNodes.includes(node);
-      if (!center || bearing_deg === null || field_of_view_deg === null || isRemovedCamera(node, scene.cameras))
+      if (!center) continue;
+      if (
+        !isSelected &&
+        !isSighting &&
+        !(scene.layers.cones && this.isNearView(center, center) && this.claimCell(center, CELL_SIZES_PX.cone))
+      )
         continue;
-      if (!scene.layers.cones && !isSelected && !isSighting) continue;
       const toCanvasAngle = (offsetDeg: number): number => (bearing_deg + offsetDeg - 90) * RADIANS_PER_DEGREE;
       const radius = isSelected ? scene.rangeKm * this.pixelsPerKm : shortRadius;
       context.beginPath();
@@ -200,29 +255,34 @@ export class MapPainter {
     context.globalAlpha = 1;
   }
 
-  private paintLinks(emphasis: number): void {
+  private *paintLinks(emphasis: number): Steps {
     for (const relay of this.scene.relays.values()) {
+      yield;
       if (!isReportCurrent(relay)) continue;
       for (const { neighbor, reception_rate } of relay.links) {
         const line = [this.points.get(relay.node), this.points.get(neighbor)];
-        this.strokeLines([line], getLinkColor(reception_rate), 1, 0.3 * emphasis);
+        if (this.isLineVisible(line[0], line[1]))
+          this.strokeLines([line], getLinkColor(reception_rate), 1, 0.3 * emphasis);
       }
     }
   }
 
   /** A segment's width grows with the number of live cameras that use it. */
-  private paintRoutes(emphasis: number): void {
+  private *paintRoutes(emphasis: number): Steps {
     const useCounts = new Map<string, number>();
     for (const camera of this.scene.cameras.values()) {
       const nodes = camera.stall_cause ? [] : listRouteNodes(camera);
       for (let index = 1; index < nodes.length; ++index) {
+        if (!this.isLineVisible(this.points.get(nodes[index - 1] ?? ""), this.points.get(nodes[index] ?? ""))) continue;
         const segment = nodes.slice(index - 1, index + 1).join(" ");
         useCounts.set(segment, (useCounts.get(segment) ?? 0) + 1);
       }
+      yield;
     }
     for (const [segment, useCount] of useCounts) {
       const line = segment.split(" ").map((node) => this.points.get(node));
       this.strokeLines([line], COLORS.route, Math.min(Math.sqrt(useCount), 5), 0.5 * emphasis);
+      yield;
     }
   }
 
@@ -241,27 +301,46 @@ export class MapPainter {
     }
   }
 
-  private paintSites(): void {
+  private *paintSites(): Steps {
     const { context, scene } = this;
     const relayRadius = Math.min(Math.max(this.pixelsPerKm / 12, 1.5), 4);
-    for (const [node, point] of this.points) {
+    for (const [node, point] of this.visiblePoints) {
+      yield;
       if (!node.startsWith("relay:")) continue;
       const report = scene.relays.get(node);
       if (report && isReportCurrent(report) && !scene.problems.get(node)?.isDown) {
-        this.paintCircle(point, relayRadius * (1 + report.utilization), getLoadColor(report));
-      } else {
+        const color = getLoadColor(report);
+        if (color !== COLORS.good || this.claimCell(point, CELL_SIZES_PX.relay))
+          this.paintCircle(point, relayRadius * (1 + report.utilization), color);
+      } else if (report || this.claimCell(point, CELL_SIZES_PX.relay)) {
         this.paintCircle(point, relayRadius + 0.5, COLORS.background, report ? COLORS.poor : COLORS.unknown);
       }
     }
-    for (const [node, point] of this.points) {
+    const cameraRadius = this.visiblePoints.length > MAX_SPARSE_SITE_COUNT ? 2 : relayRadius + 2.5;
+    const paintCamera = (node: string, point: Point): void =>
+      this.paintCircle(
+        point,
+        cameraRadius,
+        isRemovedCamera(node, scene.cameras) ? COLORS.unknown : COLORS.camera,
+        COLORS.background,
+      );
+    // What needs attention comes last, so that nothing covers it.
+    for (const [node, point] of this.visiblePoints) {
+      yield;
+      const isMarked =
+        node.startsWith("gateway:") || this.isDark(node) || scene.problems.has(node) || node === scene.selectedNode;
+      if (isMarked) this.markedPoints.push([node, point]);
+      else if (node.startsWith("camera:") && this.claimCell(point, CELL_SIZES_PX.camera)) paintCamera(node, point);
+    }
+    for (const [node, point] of this.markedPoints) {
+      yield;
       if (node.startsWith("gateway:")) {
         context.fillStyle = COLORS.route;
         context.fillRect(point.x - 7, point.y - 7, 14, 14);
       } else if (this.isDark(node)) {
         this.paintCross(point, relayRadius + 2, COLORS.poor);
       } else if (node.startsWith("camera:")) {
-        const color = isRemovedCamera(node, scene.cameras) ? COLORS.unknown : COLORS.camera;
-        this.paintCircle(point, relayRadius + 2.5, color, COLORS.background);
+        paintCamera(node, point);
       }
       if (scene.problems.has(node)) this.paintCircle(point, relayRadius + 6, null, COLORS.fair);
       if (node === scene.selectedNode) this.paintCircle(point, 12, null, COLORS.camera);
@@ -322,7 +401,8 @@ export class MapPainter {
   private paintLabels(): void {
     const { scene, viewport } = this;
     const isVisible = ({ x, y }: Point): boolean => x > 0 && y > 0 && x < viewport.width && y < viewport.height;
-    const visible = [...this.points].filter(([, point]) => isVisible(point)).map(([node]) => node);
+    const candidates = this.visiblePoints.length > MAX_SPARSE_SITE_COUNT ? this.markedPoints : this.visiblePoints;
+    const visible = candidates.filter(([, point]) => isVisible(point)).map(([node]) => node);
     const cameras = visible.filter((node) => node.startsWith("camera:"));
     const { hops = [], finding } = scene.diagnosis ?? {};
     const bottlenecks = listBottlenecks(scene.relays.values()).slice(0, MAX_BOTTLENECK_LABEL_COUNT);

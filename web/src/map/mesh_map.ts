@@ -1,4 +1,6 @@
 import * as leaflet from "leaflet";
+import type { Site } from "../app/api";
+import { yieldToBrowser } from "../app/time_slices";
 import { type GeoPoint, getPosition } from "./geometry";
 import { MapPainter, type Scene } from "./map_painter";
 
@@ -8,6 +10,9 @@ const RELAY_HIT_RADIUS_PX = 0.6 * CAMERA_HIT_RADIUS_PX;
 /** With more sites in view, relays would take too many of the clicks that are meant for a spot. */
 const MAX_SITE_COUNT_FOR_RELAY_HITS = 400;
 const MAX_ZOOM = 17;
+/** A map that takes longer to paint continues in further tasks. */
+const PAINT_SLICE_MS = 30;
+const STEPS_PER_CLOCK_READING = 1000;
 /** Of a spot in the address. */
 const SPOT_ROUNDING_DEG = 1e-5;
 
@@ -28,9 +33,14 @@ let lastView: { center: GeoPoint; zoom: number } | null = null;
 export class MeshMap {
   private readonly map: leaflet.Map;
   private readonly canvas = document.createElement("canvas");
+  private readonly buffer = document.createElement("canvas");
   private readonly resizeObserver = new ResizeObserver(() => this.map.invalidateSize());
   private scene: Scene | null = null;
   private hasView = false;
+  /** Each change of the view ends the painting of the previous one. */
+  private viewCount = 0;
+  private isPainting = false;
+  private paintedZoom?: number;
   /** The user has chosen the latest target on the map itself, which then must not move. */
   private clickedTarget: MapTarget | null = null;
 
@@ -49,7 +59,10 @@ export class MeshMap {
     this.map.getPanes().overlayPane.append(this.canvas);
     leaflet.control.zoom({ position: "topright" }).addTo(this.map);
     leaflet.control.scale({ position: "bottomright" }).addTo(this.map);
-    this.map.on("move resize", () => this.paint());
+    this.map.on("move resize", () => {
+      ++this.viewCount;
+      void this.paint();
+    });
     this.map.on("click", (event) => handleClick((this.clickedTarget = this.findTarget(event))));
     this.map.on("mousemove", (event) => {
       const target = this.findTarget(event);
@@ -66,7 +79,8 @@ export class MeshMap {
       if (lastView) this.map.setView(lastView.center, lastView.zoom);
       else this.showAllSites();
     }
-    this.paint();
+    // A large map that started again with each poll would never be finished.
+    if (!this.isPainting) void this.paint();
   }
 
   addBaseMap({ format = "png", minzoom = 0, maxzoom = MAX_ZOOM }: BaseMap): void {
@@ -81,7 +95,19 @@ export class MeshMap {
   }
 
   showAllSites(): void {
-    this.fitPoints([...(this.scene?.sites.values() ?? [])].map(getPosition));
+    const [min, max] = [
+      { lat: 90, lng: 180 },
+      { lat: -90, lng: -180 },
+    ];
+    for (const { latitude_deg: lat, longitude_deg: lng } of this.scene?.sites.values() ?? []) {
+      [min.lat, min.lng, max.lat, max.lng] = [
+        Math.min(min.lat, lat),
+        Math.min(min.lng, lng),
+        Math.max(max.lat, lat),
+        Math.max(max.lng, lng),
+      ];
+    }
+    this.fitPoints([min, max]);
   }
 
   /** Shows `spot` together with `otherPoints`, unless the user has just clicked it. */
@@ -98,9 +124,10 @@ export class MeshMap {
 
   close(): void {
     if (this.hasView) lastView = { center: this.map.getCenter(), zoom: this.map.getZoom() };
+    ++this.viewCount;
     this.resizeObserver.disconnect();
     this.map.remove();
-    this.canvas.width = 0;
+    this.canvas.width = this.buffer.width = 0;
   }
 
   private fitPoints(points: GeoPoint[]): void {
@@ -112,9 +139,18 @@ export class MeshMap {
     let target: MapTarget = { spot: latlng.wrap() };
     let bestRatio = 1;
     const bounds = this.map.getBounds();
-    const sites = [...(this.scene?.sites.values() ?? [])].filter((site) => bounds.contains(getPosition(site)));
-    const relayRadiusPx = sites.length > MAX_SITE_COUNT_FOR_RELAY_HITS ? 0 : RELAY_HIT_RADIUS_PX;
-    for (const site of sites) {
+    const [south, west, north, east] = [bounds.getSouth(), bounds.getWest(), bounds.getNorth(), bounds.getEast()];
+    const marginDeg = ((east - west) * CAMERA_HIT_RADIUS_PX) / this.map.getSize().x;
+    const nearby: Site[] = [];
+    let visibleCount = 0;
+    for (const site of this.scene?.sites.values() ?? []) {
+      const { latitude_deg: lat, longitude_deg: lng } = site;
+      if (lat < south || lat > north || lng < west || lng > east) continue;
+      ++visibleCount;
+      if (Math.abs(lat - latlng.lat) <= marginDeg && Math.abs(lng - latlng.lng) <= marginDeg) nearby.push(site);
+    }
+    const relayRadiusPx = visibleCount > MAX_SITE_COUNT_FOR_RELAY_HITS ? 0 : RELAY_HIT_RADIUS_PX;
+    for (const site of nearby) {
       const distancePx = this.map.latLngToContainerPoint(getPosition(site)).distanceTo(containerPoint);
       const ratio = distancePx / (site.node.startsWith("relay:") ? relayRadiusPx : CAMERA_HIT_RADIUS_PX);
       if (ratio < bestRatio) [target, bestRatio] = [{ node: site.node }, ratio];
@@ -122,19 +158,39 @@ export class MeshMap {
     return target;
   }
 
-  private paint(): void {
-    const { map, canvas, scene } = this;
-    const context = canvas.getContext("2d");
+  /** The previous picture stays until the next is whole. */
+  private async paint(): Promise<void> {
+    const { map, canvas, buffer, scene, viewCount } = this;
+    const context = buffer.getContext("2d");
     if (!context || !scene || !this.hasView) return;
     const { x: width, y: height } = map.getSize();
-    Object.assign(canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
-    Object.assign(canvas.style, { width: `${width}px`, height: `${height}px` });
-    // Its pane moves with a drag.
-    leaflet.DomUtil.setPosition(canvas, map.containerPointToLayerPoint([0, 0]));
+    const size = { width: width * devicePixelRatio, height: height * devicePixelRatio };
+    Object.assign(buffer, size);
     context.scale(devicePixelRatio, devicePixelRatio);
     const bounds = map.getBounds();
     const project = (point: GeoPoint): leaflet.Point => map.latLngToContainerPoint(point);
     const viewport = { width, height, southWest: bounds.getSouthWest(), northEast: bounds.getNorthEast(), project };
-    new MapPainter(context, viewport, scene).paint();
+    const steps = new MapPainter(context, viewport, scene).paint();
+    this.isPainting = true;
+    for (let stepCount = 1, sliceStartMs = performance.now(); !steps.next().done; ++stepCount) {
+      if (stepCount % STEPS_PER_CLOCK_READING > 0) continue;
+      // A canvas only records its commands until it is read.
+      context.getImageData(0, 0, 1, 1);
+      if (performance.now() - sliceStartMs < PAINT_SLICE_MS) continue;
+      // It would be at another scale than the markers.
+      canvas.hidden = map.getZoom() !== this.paintedZoom;
+      await yieldToBrowser();
+      if (viewCount !== this.viewCount) return;
+      sliceStartMs = performance.now();
+    }
+    Object.assign(canvas, { ...size, hidden: false });
+    Object.assign(canvas.style, { width: `${width}px`, height: `${height}px` });
+    // Its pane moves with a drag.
+    leaflet.DomUtil.setPosition(canvas, map.containerPointToLayerPoint([0, 0]));
+    if (width > 0 && height > 0) canvas.getContext("2d")?.drawImage(buffer, 0, 0);
+    [this.isPainting, this.paintedZoom] = [false, map.getZoom()];
+    if (this.scene === scene) return;
+    await yieldToBrowser();
+    if (viewCount === this.viewCount && !(this.isPainting as boolean)) await this.paint();
   }
 }

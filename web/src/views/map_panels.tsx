@@ -11,6 +11,7 @@ import { CAUSE_TEXTS } from "../video/picture_status";
 import { CameraDetails, Facts, formatPercent } from "./camera_details";
 import { NodeActions } from "./node_actions";
 import { LivePicture } from "./picture";
+import { RowList } from "./row_list";
 import { Tile } from "./tile";
 
 const MAX_BOTTLENECK_COUNT = 20;
@@ -32,16 +33,23 @@ export function CameraPanel({ camera }: { camera: Camera }): JSX.Element {
 function CameraLinks({ cameras }: { cameras: Camera[] }): JSX.Element {
   return (
     <div class="rows">
-      {cameras.map(
-        ({ id, name, stall_cause: cause, reduced_quality_cause: reductionCause, last_picture_age_ms: ageMs }) => (
+      <RowList
+        items={cameras}
+        renderRow={({
+          id,
+          name,
+          stall_cause: cause,
+          reduced_quality_cause: reductionCause,
+          last_picture_age_ms: ageMs,
+        }) => (
           <a key={id} class="row" href={formatRoute({ view: "map", node: `camera:${id}` })}>
             <span class="name">{name}</span>
             {cause && <span class="error">{CAUSE_TEXTS[cause].title}</span>}
             {reductionCause && <span class="muted">{CAUSE_TEXTS[reductionCause].title}</span>}
             {cause && ageMs !== null && <span class="muted">{formatDuration(ageMs)}</span>}
           </a>
-        ),
-      )}
+        )}
+      />
     </div>
   );
 }
@@ -111,12 +119,15 @@ export function FaultPanel(): JSX.Element {
       </div>
       <h3>Nodes that need service: {problems.size}</h3>
       <div class="rows">
-        {[...problems].map(([node, { text }]) => (
-          <a key={node} class="row" href={formatRoute({ view: "map", node })}>
-            <span class="name">{backend.getNodeName(node)}</span>
-            <span class="error">{text}</span>
-          </a>
-        ))}
+        <RowList
+          items={[...problems]}
+          renderRow={([node, { text }]) => (
+            <a key={node} class="row" href={formatRoute({ view: "map", node })}>
+              <span class="name">{backend.getNodeName(node)}</span>
+              <span class="error">{text}</span>
+            </a>
+          )}
+        />
       </div>
     </>
   );

@@ -1,5 +1,5 @@
 import type { JSX } from "preact";
-import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { requestJson } from "../app/api";
 import { useBackend } from "../app/backend";
 import { isPhone, useLatest, useShortcuts } from "../app/hooks";
@@ -17,6 +17,7 @@ import {
   getPosition,
   isHidden,
   isRemovedCamera,
+  listSitesNear,
   MAX_SPOT_DISTANCE_KM,
   parseCameraNode,
 } from "../map/geometry";
@@ -45,14 +46,21 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
 
   const fixResult = computeFix(bearings, sites);
   const fix = fixResult instanceof Error ? undefined : fixResult;
-  const siteDistanceKm = typedSpot ? findSiteDistanceKm(sites.values(), typedSpot) : 0;
+  const listedSites = isLoaded ? backend.listedSites.value : null;
+  const siteDistanceKm = useMemo(
+    () => (typedSpot ? findSiteDistanceKm(listedSites ?? [], typedSpot) : 0),
+    [listedSites, typedSpot],
+  );
   const location = useGroundLocation(bearings);
   const position = isAnswered(location) ? getPosition(location) : fix?.position;
   const spot = siteDistanceKm > MAX_SPOT_DISTANCE_KM ? undefined : (typedSpot ?? position);
   const answer = useSightlines(spot, rangeKm.value);
   const sightlines = isAnswered(answer) ? answer : undefined;
   const isSpotReady = spot !== undefined && sites.size > 0 && answer !== "loading";
-  const sitesInService = [...sites.values()].filter((site) => !isRemovedCamera(site.node, cameras));
+  const nearbySites = isSpotReady ? listSitesNear(listedSites ?? [], spot, rangeKm.value) : [];
+  const sitesInService = nearbySites.flatMap((site) =>
+    isRemovedCamera(site.node, cameras) ? [] : (sites.get(site.node) ?? []),
+  );
   const facing = isSpotReady ? findSightings(sitesInService, spot, rangeKm.value, sightlines, plumeHeightM.value) : [];
   const sightings = facing.filter(({ sightline }) => !isHidden(sightline, plumeHeightM.value));
   const scene: Scene = {
@@ -69,7 +77,7 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
       rangeKm: rangeKm.value,
     },
     region: isAnswered(location) ? location.region.map(getPosition) : undefined,
-    diagnosis: camera && diagnoseRoute(camera, [...cameras.values()], relays),
+    diagnosis: camera && diagnoseRoute(camera, backend.cameras.value ?? [], relays),
     sightingNodes: sightings.slice(0, MAX_WALL_SIZE).map((sighting) => `camera:${sighting.camera}`),
   };
   return (

@@ -11,6 +11,9 @@ import { Tile, useTileShortcuts } from "./tile";
 /** Minimum widths in pixels. Zero fits every camera on the screen. */
 const TILE_WIDTHS = { "Fit all": 0, Small: 170, Large: 300 };
 const MIN_TILE_WIDTH = 80;
+/** As many as a large screen shows at the minimum width. */
+const PAGE_TILE_COUNT = 420;
+const chosenPageIndex = createUserSignal(0);
 const tileWidth = createUserSignal(TILE_WIDTHS["Fit all"]);
 const query = createUserSignal("");
 const showsDarkOnly = createUserSignal(false);
@@ -31,7 +34,10 @@ export function OverviewView(): JSX.Element {
   }, [isMeasured]);
   useTileShortcuts();
 
-  const cameras = searchSites(allCameras, query.value).filter((camera) => !showsDarkOnly.value || camera.stall_cause);
+  const matches = searchSites(allCameras, query.value).filter((camera) => !showsDarkOnly.value || camera.stall_cause);
+  const pageCount = Math.ceil(matches.length / PAGE_TILE_COUNT);
+  const pageIndex = Math.max(Math.min(chosenPageIndex.value, pageCount - 1), 0);
+  const cameras = matches.slice(pageIndex * PAGE_TILE_COUNT, (pageIndex + 1) * PAGE_TILE_COUNT);
   const fittedWidth = Math.min(chooseLayout(cameras.length, width, height).tileWidth, 480);
   const columnWidth = tileWidth.value
     ? `minmax(${tileWidth.value}px, 1fr)`
@@ -49,6 +55,19 @@ export function OverviewView(): JSX.Element {
         <button aria-pressed={showsDarkOnly.value} onClick={() => (showsDarkOnly.value = !showsDarkOnly.value)}>
           Dark only
         </button>
+        {pageCount > 1 && (
+          <select
+            aria-label="Page"
+            value={pageIndex}
+            onChange={(event) => (chosenPageIndex.value = Number(event.currentTarget.value))}
+          >
+            {Array.from({ length: pageCount }, (_, index) => (
+              <option key={index} value={index}>
+                Page {index + 1} of {pageCount}, from {matches[index * PAGE_TILE_COUNT]?.name.slice(0, 20)}
+              </option>
+            ))}
+          </select>
+        )}
         <span class="muted grow hint">
           {loadedCameras ? `${cameras.length} of ${allCameras.length} cameras.` : "Loading…"} These are stills,
           refreshed every few seconds.

@@ -10,6 +10,7 @@ import { isLowBandwidth, replaceWall, setLowBandwidth, setWall, toggleWallCamera
 import { CAUSE_TEXTS } from "../video/picture_status";
 import { GroupList } from "./group_list";
 import { LivePicture } from "./picture";
+import { RowList } from "./row_list";
 import { Tile, useTileShortcuts } from "./tile";
 
 const FIRST_WALL_SIZE = 9;
@@ -106,12 +107,15 @@ function CameraList(): JSX.Element {
         onKeyDown={(event) => event.key === "Enter" && submitSearch(event)}
       />
       <div class="rows">
-        {matches.map(({ id, name, stall_cause }) => (
-          <button key={id} class="row" aria-pressed={cameras.includes(id)} onClick={() => toggleWallCamera(id)}>
-            <span class="name">{name}</span>
-            {stall_cause && <span class="error">{CAUSE_TEXTS[stall_cause].title}</span>}
-          </button>
-        ))}
+        <RowList
+          items={matches}
+          renderRow={({ id, name, stall_cause }) => (
+            <button key={id} class="row" aria-pressed={cameras.includes(id)} onClick={() => toggleWallCamera(id)}>
+              <span class="name">{name}</span>
+              {stall_cause && <span class="error">{CAUSE_TEXTS[stall_cause].title}</span>}
+            </button>
+          )}
+        />
         {!allCameras && <p class="muted">Loading…</p>}
         {allCameras && query && matches.length === 0 && <p class="muted">No camera matches.</p>}
       </div>
