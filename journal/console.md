@@ -146,3 +146,18 @@ kept shedding. The test first injected such a report, and now throttles the radi
   showed as a decoder error, until the console asked `isConfigSupported` instead.
 - Six tiles for 14 minutes, with one replaced every 10 s: the renderer stayed at 87 to 100 MiB of anonymous memory,
   and the JavaScript heap at 3.0 to 3.2 MB. A whole shift has not been run.
+
+## Twenty thousand cameras
+
+`npm run bench:fleet` gives the console generated lists of 20,000 cameras and 100,000 relays, in headless Chromium without a GPU. The aim is no task over 100 ms.
+
+| longest task, ms | before | lists parsed and map painted in slices; pages; overlapping marks skipped | and working relays found in slices |
+| --- | --- | --- | --- |
+| Loading | 945 | 125 | 154 |
+| Wall | 369 | 161 | 79 |
+| Map; at a spot | 4,810; 4,485 | 533; 354 | 304; 229 |
+| Overview | 5,680 | 271 | 246 |
+| Load average, 32 cores | 42 | 43 | 224 |
+
+Each column is one run. The aim is missed. In a profile, garbage collection took up to 200 ms, since each poll allocates all lists anew: 35 MB for the relays. The
+remedy is in the API: changes since a cursor, as incidents have, and relays only for the area in view. That would also cut each console's traffic, which slicing does not.

@@ -3,6 +3,7 @@ import { hasErrorCode } from "./app/api";
 import { formatClock, formatDuration, formatTime, MINUTE_MS, SECOND_MS } from "./app/time_text";
 import { describeAccuracy, type FirePosition, STATE_LABELS } from "./incidents/incident";
 import { LinkClient, type LinkContent, type LinkPicture } from "./share/link_client";
+import { isSameView } from "./steering/picture_view";
 
 const REFRESH_INTERVAL_MS = 15 * SECOND_MS;
 const RETRY_INTERVAL_MS = 3 * SECOND_MS;
@@ -74,7 +75,7 @@ async function toggleTimeLapse(): Promise<void> {
     if (timeLapse !== frames) return;
     // A frame is missing where the camera was dark.
     const frame = await client.loadPicture(getCamera()?.id, time).catch(() => undefined);
-    if (frame) frames.unshift(frame);
+    if (frame && isSameView(frames.at(-1)?.pose, frame.pose)) frames.unshift(frame);
   }
   if (timeLapse === frames && frames.length === 0) showProblem("This camera has no recent footage.");
 }

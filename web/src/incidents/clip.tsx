@@ -3,7 +3,7 @@ import type { JSX } from "preact";
 import { useBackend } from "../app/backend";
 import { formatClock, SECOND_MS } from "../app/time_text";
 import { isLowBandwidth } from "../app/wall";
-import { subtractAngles } from "../map/geometry";
+import { isSameView } from "../steering/picture_view";
 import { FrameLoop, useFrames } from "../views/frame_loop";
 import { Notice } from "../views/picture";
 import type { PlumeSighting } from "./incident";
@@ -11,7 +11,6 @@ import type { PlumeSighting } from "./incident";
 /** Every console asks for the same multiples of this, so the gateway decodes each picture once. */
 const FRAME_SPACING_MS = 10 * SECOND_MS;
 const EARLIER_FRAME_COUNT = 6;
-const MAX_TURN_DEG = 1;
 
 /** Newest first. */
 function listFrameTimes(time: string): string[] {
@@ -31,12 +30,7 @@ interface Props {
 export function Clip({ incident, sighting, isMagnified, isSmall }: Props): JSX.Element {
   const { camera, latest, bearing_deg } = sighting;
   const loaded = useFrames(`incidents/${incident}/picture.jpg?camera=${camera}`, listFrameTimes(latest.time));
-  // A camera on patrol has shown other directions in that minute.
-  const view = loaded?.at(-1)?.pose;
-  const frames =
-    loaded?.filter(
-      ({ pose }) => !view || (pose && Math.abs(subtractAngles(pose.bearing_deg, view.bearing_deg)) < MAX_TURN_DEG),
-    ) ?? null;
+  const frames = loaded?.filter(({ pose }) => isSameView(loaded.at(-1)?.pose, pose)) ?? null;
   const name = useBackend().getCameraName(camera);
   const renderCaption = (utcMs?: number): JSX.Element => (
     <div class="caption">

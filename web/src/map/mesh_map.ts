@@ -40,7 +40,8 @@ export class MeshMap {
   /** Each change of the view ends the painting of the previous one. */
   private viewCount = 0;
   private isPainting = false;
-  private paintedZoom?: number;
+  /** Of the map's panes. A zoom or a jump changes it, and a drag does not. */
+  private paintedOrigin = leaflet.point(0, 0);
   /** The user has chosen the latest target on the map itself, which then must not move. */
   private clickedTarget: MapTarget | null = null;
 
@@ -177,8 +178,8 @@ export class MeshMap {
       // A canvas only records its commands until it is read.
       context.getImageData(0, 0, 1, 1);
       if (performance.now() - sliceStartMs < PAINT_SLICE_MS) continue;
-      // It would be at another scale than the markers.
-      canvas.hidden = map.getZoom() !== this.paintedZoom;
+      // It would show another area than the markers and the clicks have.
+      canvas.hidden = !map.getPixelOrigin().equals(this.paintedOrigin);
       await yieldToBrowser();
       if (viewCount !== this.viewCount) return;
       sliceStartMs = performance.now();
@@ -188,7 +189,7 @@ export class MeshMap {
     // Its pane moves with a drag.
     leaflet.DomUtil.setPosition(canvas, map.containerPointToLayerPoint([0, 0]));
     if (width > 0 && height > 0) canvas.getContext("2d")?.drawImage(buffer, 0, 0);
-    [this.isPainting, this.paintedZoom] = [false, map.getZoom()];
+    [this.isPainting, this.paintedOrigin] = [false, map.getPixelOrigin()];
     if (this.scene === scene) return;
     await yieldToBrowser();
     if (viewCount === this.viewCount && !(this.isPainting as boolean)) await this.paint();

@@ -1,5 +1,6 @@
-import { hasErrorCode, sendRequest } from "../app/api";
+import { type CameraPose, hasErrorCode, sendRequest } from "../app/api";
 import type { FirePosition, IncidentState } from "../incidents/incident";
+import { readPoseHeader } from "../steering/picture_view";
 
 export interface LinkContent {
   time: string;
@@ -21,6 +22,7 @@ export interface LinkPicture {
   utcMs: number;
   /** The camera gives no clock reading, or has dated the picture by an estimate. */
   isTimeUncertain: boolean;
+  pose: CameraPose | null;
   bitmap: ImageBitmap;
 }
 
@@ -53,7 +55,12 @@ export class LinkClient {
     const isTimeUncertain = ["Ridgeline-Age-Unverified", "Ridgeline-Dates-Estimated"].some(
       (name) => response.headers.get(name) === "true",
     );
-    return { utcMs, isTimeUncertain, bitmap: await createImageBitmap(await response.blob()) };
+    return {
+      utcMs,
+      isTimeUncertain,
+      pose: readPoseHeader(response),
+      bitmap: await createImageBitmap(await response.blob()),
+    };
   }
 
   private async sendRequest(suffix: string): Promise<Response> {

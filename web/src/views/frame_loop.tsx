@@ -5,6 +5,7 @@ import type { CameraPose } from "../app/api";
 import { useBackend } from "../app/backend";
 import { useLatest } from "../app/hooks";
 import type { Detection } from "../incidents/incident";
+import { readPoseHeader } from "../steering/picture_view";
 
 const FRAME_INTERVAL_MS = 300;
 const LAST_FRAME_INTERVAL_COUNT = 4;
@@ -16,7 +17,6 @@ const BOX_COLOR = "#ffb02e";
 
 interface Frame {
   utcMs: number;
-  /** Null for a fixed camera, or if it is unknown. */
   pose: CameraPose | null;
   bitmap: ImageBitmap;
 }
@@ -38,7 +38,7 @@ export function useFrames(path: string, newestFirstTimes: string[]): Frame[] | n
             .loadImage(`${path}&at=${at}`, controller.signal)
             .then(async (response) => ({
               utcMs: Date.parse(response.headers.get("Ridgeline-Capture-Time") ?? at),
-              pose: JSON.parse(response.headers.get("Ridgeline-Pose") ?? "null") as CameraPose | null,
+              pose: readPoseHeader(response),
               bitmap: await createImageBitmap(await response.blob()),
             }))
             .catch(() => undefined);
