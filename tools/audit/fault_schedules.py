@@ -77,8 +77,8 @@ class FaultDrawer:
                 for target in ("all_relays", "random_cameras:6")]
 
 
-def format_scenario(profile: str, seed: int, video_keys: str) -> str:
-    """`video_keys` are further keys of the inline table `video`."""
+def format_scenario(profile: str, seed: int, video_keys: str, viewer_gateway_count: int = 0) -> str:
+    """`video_keys` are further keys of the inline table `video`. The profile `coding` has no viewer gateways."""
     drawer = FaultDrawer(random.Random(f"{profile} {seed}"), FAULT_DURATION_S)
     events = drawer.draw_mesh_events() if profile in ("mesh", "overload", "field") else []
     events += drawer.draw_storage_events() if profile in ("storage", "overload", "field") else []
@@ -86,6 +86,7 @@ def format_scenario(profile: str, seed: int, video_keys: str) -> str:
     text = (f"seed = {seed}\nwarmup_s = {WARMUP_S}\nduration_s = 0\ndrain_s = 3\nviewers.count = 0\n"
             f"video = {{{video_keys}, bitrate_kbit_s = {BITRATE_KBIT_S}}}")
     text += {"coding": CHAIN, "field": FIELD_VALLEY}.get(profile, VALLEY)
+    text += "" if profile == "coding" else f"viewer_gateway_count = {viewer_gateway_count}\n"
     for event in sorted(events, key=lambda event: event["at_s"]):
         text += "\n[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
     return text

@@ -81,7 +81,8 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
     server = await asyncio.start_server(source.serve_connection, "127.0.0.1", 0)
     source_url = f"rtsp://127.0.0.1:{server.sockets[0].getsockname()[1]}"
     video_keys = f'source = "{source_url}/main", substream_source = "{source_url}/substream"'
-    (directory / "scenario.toml").write_text(format_scenario(profile, options.seed, video_keys))
+    scenario = format_scenario(profile, options.seed, video_keys, options.viewer_gateway_count)
+    (directory / "scenario.toml").write_text(scenario)
     with (directory / "up.log").open("w") as log:
         cluster = await asyncio.create_subprocess_exec(options.program, "up", directory / "scenario.toml", "--output",
                                                        directory, stdout=log, stderr=log)
@@ -128,6 +129,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: random")
     parser.add_argument("--profile", action="append", choices=PROFILES, help="repeatable; default: all")
+    parser.add_argument("--viewer-gateway-count", type=int, default=0, help="gateways without a radio; default: 0")
     parser.add_argument("--program", type=Path, default=ROOT / "build" / "bin" / "ridgeline")
     parser.add_argument("--output", type=Path, default=ROOT / "out" / "audit", help="output directory")
     options = parser.parse_args()

@@ -26,7 +26,8 @@ def simulate_seed(options: argparse.Namespace, seed: int) -> tuple[float, bool]:
     """Returns the longest freeze in seconds, and whether `ridgeline check` passed."""
     directory = options.output / f"simulated-{options.profile}-{seed}"
     directory.mkdir(parents=True, exist_ok=True)
-    (directory / "scenario.toml").write_text(format_scenario(options.profile, seed, f"frame_rate = {FRAME_RATE}"))
+    scenario = format_scenario(options.profile, seed, f"frame_rate = {FRAME_RATE}", options.viewer_gateway_count)
+    (directory / "scenario.toml").write_text(scenario)
     subprocess.run([options.program, "simulate", directory / "scenario.toml", "--duration-s", "55", "--set",
                     "drain_s=15", "--threads", "1", "--output", directory], check=True, capture_output=True)
     verdicts = subprocess.run([options.program, "check", directory], capture_output=True, text=True)
@@ -45,6 +46,7 @@ def main() -> int:
     parser.add_argument("--profile", choices=PROFILES, default="overload", help="default: overload")
     parser.add_argument("--seeds", type=int, default=100, help="default: 100")
     parser.add_argument("--jobs", type=int, default=4, help="default: 4")
+    parser.add_argument("--viewer-gateway-count", type=int, default=0, help="gateways without a radio; default: 0")
     parser.add_argument("--program", type=Path, default=ROOT / "build" / "bin" / "ridgeline")
     parser.add_argument("--output", type=Path, default=ROOT / "out" / "audit", help="output directory")
     options = parser.parse_args()
