@@ -144,8 +144,7 @@ struct ApplyOptions : ProvisionOptions {
 };
 
 int apply_over_ssh(const ApplyOptions& options) {
-  print_actions(provision_nodes(options.load_provisioned_plan(), options.output_directory, options.changes),
-                options.output_directory);
+  print_actions(options.provision_plan(options.load_provisioned_plan(), options.changes), options.output_directory);
   return deliver_pending_actions(options.output_directory, [](NodeId) { return true; }).empty() ? 0 : kExitFailure;
 }
 
@@ -165,7 +164,7 @@ int run_apply(const ApplyOptions& options) {
   changes.is_applied_over_mesh = true;
   // The first step leaves a removed node without neighbors, and finishes any step that was interrupted.
   bool needs_rotation = std::exchange(changes.rotates_mesh_key, false);
-  ProvisionResult result = provision_nodes(plan, directory, changes);
+  ProvisionResult result = options.provision_plan(plan, changes);
   print_actions(result, directory);
   std::set<NodeId> ssh_nodes;
   for (const ProvisionedNode& node : result.nodes) {

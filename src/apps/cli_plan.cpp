@@ -48,7 +48,7 @@ nlohmann::ordered_json make_actions_json(const ProvisionResult& result) {
 int run_provision(const ProvisionOptions& options, bool prints_json) {
   Plan plan = options.load_provisioned_plan();
   const std::string inputs = describe_inputs(plan);
-  const ProvisionResult result = provision_nodes(std::move(plan), options.output_directory, options.changes);
+  const ProvisionResult result = options.provision_plan(std::move(plan), options.changes);
   if (prints_json) {
     print_json(make_actions_json(result));
   } else {

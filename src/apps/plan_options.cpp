@@ -1,5 +1,6 @@
 #include "apps/plan_options.h"
 
+#include "client/websocket/http_client.h"
 #include "planning/plan_terrain.h"
 #include "planning/report_text.h"
 #include "runtime/terminal_text.h"
@@ -8,6 +9,20 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxListedNodeCount = 30;
+
+ReconciledDisks fetch_reconciled_disks(const std::filesystem::path& output_directory) try {
+  const ApiReply reply = fetch_json(read_endpoints_file(output_directory / "endpoints.json"), "/api/v1/status");
+  ReconciledDisks disks;
+  for (const auto& node : reply.body.at("archives")) {
+    if (!node.at("up") || !node.at("reconciled")) continue;
+    std::vector<std::string>& names = disks[node.at("site_id")];
+    for (const auto& disk : node.at("disks")) names.push_back(disk.at("name"));
+  }
+  return disks;
+} catch (const std::runtime_error& error) {
+  throw ConfigError(fmt::format(
+      "an archive node can lose a disk only if a gateway confirms that the others are reconciled: {}", error.what()));
+}
 
 }  // namespace
 
@@ -50,6 +65,11 @@ Plan ProvisionOptions::load_provisioned_plan() const {
       terrain_paths.empty() && !drops_terrain ? find_provisioned_terrain(output_directory) : terrain_paths;
   if (!paths.empty()) apply_terrain(plan, paths);
   return plan;
+}
+
+ProvisionResult ProvisionOptions::provision_plan(Plan plan, const RegistryChanges& registry_changes) const {
+  return provision_nodes(std::move(plan), output_directory, registry_changes,
+                         [&] { return fetch_reconciled_disks(output_directory); });
 }
 
 void print_text(const std::string& text) { fmt::print("{}", replace_control_characters(text, "\n")); }

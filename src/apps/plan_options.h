@@ -22,6 +22,8 @@ struct ProvisionOptions : PlanOptions {
   void add_options(CLI::App& app, const std::string& rotation_description);
   // With the terrain of the options, or of the last run.
   [[nodiscard]] Plan load_provisioned_plan() const;
+  // Calls provision_nodes(), which asks the gateways of an earlier run before it takes a disk from an archive node.
+  ProvisionResult provision_plan(Plan plan, const RegistryChanges& registry_changes) const;
 };
 
 void print_text(const std::string& text);

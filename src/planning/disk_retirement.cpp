@@ -22,6 +22,21 @@ std::vector<std::string> read_previous_disks(const std::filesystem::path& node_f
   return {};
 }
 
+// A node that reports other disks than those of its file has yet to restart, and to lose its own retired disk.
+void check_peers_reconciled(const std::string& retiring_label, const ReconciledDisks& expected_disks,
+                            const ReconciledDisks& reconciled_disks) {
+  std::vector<std::string> labels;
+  for (const auto& [label, disks] : expected_disks) {
+    const auto reported = reconciled_disks.find(label);
+    if (reported == reconciled_disks.end() || reported->second != disks) labels.push_back(label);
+  }
+  if (labels.empty()) return;
+  throw ConfigError(
+      fmt::format("the disk that {} would lose may have the last copy of some footage. Wait until `ridgeline status` "
+                  "shows {} as up, with the provisioned disks, and not \"catching up\"",
+                  retiring_label, format_list(labels, 10)));
+}
+
 }  // namespace
 
 std::vector<std::string> list_site_disks(const PlanSettings& settings, const PlannedSite& site) {
@@ -33,21 +48,25 @@ std::vector<std::string> list_site_disks(const PlanSettings& settings, const Pla
 }
 
 std::optional<std::string> check_disk_retirement(const Plan& plan, const std::filesystem::path& nodes_directory,
-                                                 const PendingActions& pending_actions) {
+                                                 const PendingActions& pending_actions,
+                                                 const std::function<ReconciledDisks()>& fetch_reconciled_disks) {
   std::map<std::string, std::vector<std::string>> unknown_sites = plan.settings.retired_disks;
   std::vector<std::string> retiring_labels;
   std::vector<std::string> pending_labels;
+  ReconciledDisks expected_disks;
   for (const PlannedSite& site : plan.sites) {
     if (site.id.role != Role::kArchive) continue;
     unknown_sites.erase(site.label);
-    std::vector<std::string> removed =
+    const std::vector<std::string> previous_disks =
         read_previous_disks(nodes_directory / make_directory_name(site.id) / "node.toml");
+    std::vector<std::string> removed = previous_disks;
     for (const std::string& disk : list_site_disks(plan.settings, site)) std::erase(removed, disk);
     if (!removed.empty()) {
       retiring_labels.push_back(site.label);
-    } else if (pending_actions.contains(site.id)) {
-      pending_labels.push_back(site.label);
+      continue;
     }
+    if (pending_actions.contains(site.id)) pending_labels.push_back(site.label);
+    expected_disks[site.label] = previous_disks;
   }
   if (!unknown_sites.empty()) {
     throw ConfigError(fmt::format(R"(archive.retired_disks: no archive node in the site list has the id "{}")",
@@ -64,8 +83,12 @@ std::optional<std::string> check_disk_retirement(const Plan& plan, const std::fi
     throw ConfigError(fmt::format("before {} loses a disk, apply the actions of {}, and delete their files in pending/",
                                   retiring_labels.front(), format_list(pending_labels, 10)));
   }
+  if (expected_disks.empty())
+    return fmt::format("{} has no peer, so `ridgeline restore` its retired disk's directory", retiring_labels.front());
+  check_peers_reconciled(retiring_labels.front(), expected_disks,
+                         fetch_reconciled_disks ? fetch_reconciled_disks() : ReconciledDisks());
   return fmt::format(
-      "{} copies its retired disk's footage from its peers. Retire no other disk while `ridgeline status` says "
+      "{} copies its retired disk's footage from its peers. Keep that disk while `ridgeline status` says "
       "\"catching up\"",
       retiring_labels.front());
 }

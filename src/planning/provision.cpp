@@ -109,7 +109,8 @@ std::string read_node_host(NodeId id, const fs::path& directory) try {
   return "";
 }
 
-ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, const RegistryChanges& changes) {
+ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, const RegistryChanges& changes,
+                                const std::function<ReconciledDisks()>& fetch_reconciled_disks) {
   const FileDescriptor lock = lock_directory(output_directory);
   const fs::path registry_path = output_directory / kRegistryFile;
   const fs::path nodes_directory = output_directory / "nodes";
@@ -119,7 +120,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   Registry registry = previous_registry;
   std::ranges::move(update_registry(registry, plan, changes), std::back_inserter(result.warnings));
   check_archive_steps_applied(previous_registry, registry, pending_actions);
-  if (auto warning = check_disk_retirement(plan, nodes_directory, pending_actions))
+  if (auto warning = check_disk_retirement(plan, nodes_directory, pending_actions, fetch_reconciled_disks))
     result.warnings.push_back(*std::move(warning));
   if (changes.rotates_mesh_key && !changes.is_applied_over_mesh)
     check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);

@@ -1,6 +1,8 @@
 // Writes the files of every node of a plan. docs/deployment.md describes the output directory.
 #pragma once
 
+#include <functional>
+
 #include "planning/registry.h"
 
 namespace ridgeline {
@@ -28,6 +30,9 @@ struct ProvisionResult {
   int rotation_step = 0;
 };
 
+// The footage disks of each running archive node that is reconciled, by its site ID.
+using ReconciledDisks = std::map<std::string, std::vector<std::string>>;
+
 // "relay-17": the name of a node's configuration directory and of its data directory.
 std::string make_directory_name(NodeId id);
 
@@ -35,8 +40,10 @@ std::string make_directory_name(NodeId id);
 std::string read_node_host(NodeId id, const std::filesystem::path& directory);
 
 // Keeps the identities and keys of an earlier run in `output_directory`, and writes only the files that change.
+// Calls `fetch_reconciled_disks` only if an archive node would lose a disk. Without it, no node counts as reconciled.
 // Throws ConfigError, before it changes any existing file, or std::system_error.
 ProvisionResult provision_nodes(Plan plan, const std::filesystem::path& output_directory,
-                                const RegistryChanges& changes = {});
+                                const RegistryChanges& changes = {},
+                                const std::function<ReconciledDisks()>& fetch_reconciled_disks = {});
 
 }  // namespace ridgeline

@@ -483,6 +483,13 @@ class DeploymentTest(unittest.TestCase):
         wait_for_disks(a="up", b="up", c="up")
         with self.assertRaisesRegex(AssertionError, "A1, A2.*A3 would all lose a disk"):
             deploy_disks("a", "c")
+        installation.stop_process("A3")
+        wait_until(lambda: not installation.get_json("/status")["archives"][2]["up"], "A3 is down")
+        with self.assertRaisesRegex(AssertionError, "last copy.*A3 as up"):
+            deploy_disks("a", "b", "c", retired="{A1 = ['b']}")
+        installation.start_node("A3")
+        wait_until(lambda: all(node["up"] and node["reconciled"] and len(node["disks"]) == 3
+                               for node in installation.get_json("/status")["archives"]), "all nodes are reconciled")
         deploy_disks("a", "b", "c", retired="{A1 = ['b']}")
         wait_for_disks(a="up", c="up")
         reconciled = 'ridgeline_archive_reconciled{node="archive:0",site_id="A1"} 1'

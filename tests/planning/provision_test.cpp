@@ -36,7 +36,9 @@ class ProvisionTest : public PlanFixture {
                                            const std::string& settings = kSettings) {
     if (confirms_actions) fs::remove_all(output_directory / "pending");
     std::vector<std::string> actions;
-    for (const ProvisionedNode& node : provision_nodes(make_plan(sites, settings), output_directory, changes).nodes) {
+    const ProvisionResult result =
+        provision_nodes(make_plan(sites, settings), output_directory, changes, [&] { return reconciled_disks; });
+    for (const ProvisionedNode& node : result.nodes) {
       if (node.action == NodeAction::kNone) continue;
       actions.push_back(fmt::format("{} {}", to_string(node.action), make_directory_name(node.id)));
     }
@@ -79,6 +81,7 @@ class ProvisionTest : public PlanFixture {
   }
 
   fs::path output_directory = directory.get_path() / "output";
+  ReconciledDisks reconciled_disks;
   bool confirms_actions = true;
 };
 
@@ -420,6 +423,7 @@ TEST_F(ProvisionTest, RetiresADiskOnOneNodeAtATime) {
   EXPECT_THAT([&] { provision_disks("'x'", ""); }, throws_config_error("would all lose a disk"));
   EXPECT_THAT([&] { provision_disks("'x', 'y'", "a1 = ['z']"); }, throws_config_error("not in archive.disks"));
   EXPECT_THAT([&] { provision_disks("'x', 'y'", "g1 = ['y']"); }, throws_config_error("no archive node"));
+  reconciled_disks = {{"a2", {"x", "y"}}, {"a3", {"x", "y"}}};
   provision_disks("'x', 'y'", "a1 = ['y']");
   EXPECT_THAT(load_node("archive-0").archive.disks, ElementsAre("x"));
   EXPECT_THAT(load_node("archive-1").archive.disks, ElementsAre("x", "y"));
@@ -427,7 +431,15 @@ TEST_F(ProvisionTest, RetiresADiskOnOneNodeAtATime) {
   confirms_actions = false;
   EXPECT_THAT([&] { provision_disks("'x', 'y'", "a1 = ['y'], a2 = ['y']"); }, throws_config_error("actions of a1"));
   confirms_actions = true;
+  // a1 is catching up, and then reports the disks from before its restart.
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT([&] { provision_disks("'x', 'y'", "a1 = ['y'], a2 = ['y']"); }, throws_config_error("shows a1 as up"));
+    reconciled_disks["a1"] = {"x", "y"};
+  }
+  EXPECT_THAT(load_node("archive-1").archive.disks, ElementsAre("x", "y"));
+  reconciled_disks["a1"] = {"x"};
   provision_disks("'x', 'y'", "a1 = ['y'], a2 = ['y']");
+  reconciled_disks["a2"] = {"x"};
   provision_disks("'x'", "");
   EXPECT_THAT(load_node("archive-2").archive.disks, ElementsAre("x"));
 }
