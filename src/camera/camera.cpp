@@ -166,6 +166,7 @@ class Camera final : public Node {
               .queue_delay = to_delay(route.shortage.live),
               .price = route.price,
               .cpu_delay = route.cpu_delay,
+              .base_round_trip = route.base_round_trip,
               .is_connected = client.is_connected(),
               .watcher_count = client.get_watcher_count(now),
               .has_substream = is_substream_enabled_ && has_substream(now),

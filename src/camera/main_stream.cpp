@@ -66,10 +66,12 @@ bool MainStream::handle_frame(MonotonicTime now, const CapturedFrame& frame) {
 }
 
 // Without the frames after it, a refresh keyframe needs less airtime and is complete sooner.
-bool MainStream::needs_own_block(const CapturedFrame& /*frame*/) const {
+Duration MainStream::choose_block_duration(const CapturedFrame& /*frame*/) const {
   const SendScheduler& scheduler = uplink_.scheduler;
   const bool follows_shedding = skip_cause_ == GapCause::kCongestion;
-  return job_ && job_->is_refresh() && (follows_shedding || scheduler.is_shedding() || scheduler.is_congested());
+  const bool needs_own_block =
+      job_ && job_->is_refresh() && (follows_shedding || scheduler.is_shedding() || scheduler.is_congested());
+  return needs_own_block ? 0us : uplink_.get_block_duration();
 }
 
 void MainStream::open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) {

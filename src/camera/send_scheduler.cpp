@@ -35,8 +35,9 @@ constexpr Duration kMinRefreshBid = kLiveDeadline;
 
 // Below this delay, a failure rather than a queue explains a missing block.
 constexpr Duration kCongestedDelay = 100ms;
-// More than the fades of a long route add up to.
+// More than the fades of a route add up to, which on a long one is this multiple of its least round trip.
 constexpr Duration kStalledPrice = 500ms;
+constexpr int kStalledPricePerRoundTrip = 7;
 // Busy relays drop video that has waited this long.
 constexpr Duration kMinExpiryPrice = 1500ms;
 // Leaves time for the previous refresh keyframe's confirmation.
@@ -104,7 +105,9 @@ std::optional<SendJob> SendScheduler::admit_main_frame(MonotonicTime now, Monoto
   const SendJob job = make_main_job(capture_time);
   const bool lacks_cpu = conditions_.cpu_delay > kFreeCpuDelay;
   // A relay that is hardly served has no standing queue. Without link retries, video is meant to wait out long fades.
-  const bool is_stalled = has_reliable_feedback_ && conditions_.price > kStalledPrice;
+  const bool is_stalled =
+      has_reliable_feedback_ &&
+      conditions_.price > std::max(kStalledPrice, kStalledPricePerRoundTrip * conditions_.base_round_trip);
   const bool is_overloaded = share < 1 || lacks_cpu || is_stalled || conditions_.queue_delay > kFreezeBidRange;
   if (is_keyframe) {
     turn_share_ = 1 - credit_;

@@ -40,6 +40,7 @@ class SendScheduler {
     Duration queue_delay{};
     Duration price{};
     Duration cpu_delay{};
+    Duration base_round_trip{};
     // The primary gateway is reachable and answers.
     bool is_connected = false;
     int watcher_count = 0;

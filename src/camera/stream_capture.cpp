@@ -50,7 +50,7 @@ void StreamCapture::add_frame(MonotonicTime now, const CapturedFrame& frame) {
   recent_bytes_ = decay * recent_bytes_ + static_cast<double>(frame.frame.data.size());
   recent_duration_s_ = decay * recent_duration_s_ + to_seconds(frame.duration);
   const bool opens_block = !builder_.is_open();
-  const ByteView record = builder_.add_frame(now, frame, listener_.needs_own_block(frame) ? 0us : kBlockDuration);
+  const ByteView record = builder_.add_frame(now, frame, listener_.choose_block_duration(frame));
   if (opens_block) listener_.open_block(now, builder_.get_header(), frame);
   end_segment(now, record, frame.capture_time - builder_.get_header().capture_time, builder_.is_full());
 }

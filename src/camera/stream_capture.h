@@ -16,8 +16,8 @@ class StreamCapture {
 
     // Precedes the calls that `frame` causes. Returns true to make it start a block.
     virtual bool handle_frame(MonotonicTime now, const CapturedFrame& frame) = 0;
-    // Whether `frame`, if it starts a block, is also to end it.
-    [[nodiscard]] virtual bool needs_own_block(const CapturedFrame& /*frame*/) const { return false; }
+    // For a block that starts with `frame`. 0 makes the frame a block by itself.
+    [[nodiscard]] virtual Duration choose_block_duration(const CapturedFrame& frame) const = 0;
     // `header` has the fields that describe the first frame.
     virtual void open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) = 0;
     virtual void append_segment(const MediaSegment& segment) = 0;

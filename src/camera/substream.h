@@ -32,7 +32,7 @@ class Substream final : private StreamCapture::Listener {
   };
 
   bool handle_frame(MonotonicTime now, const CapturedFrame& frame) override;
-  [[nodiscard]] bool needs_own_block(const CapturedFrame& frame) const override;
+  [[nodiscard]] Duration choose_block_duration(const CapturedFrame& frame) const override;
   void open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) override;
   void append_segment(const MediaSegment& segment) override;
   void close_block(MonotonicTime now, SharedBytes media) override;

@@ -1,6 +1,14 @@
 #include "camera/uplink.h"
 
 namespace ridgeline {
+namespace {
+
+// A shorter block leaves more of the live deadline for the route, but is overtaken more often. A paced block's window
+// does not depend on its duration.
+constexpr Duration kMinLongRoundTrip = 120ms;
+constexpr Duration kLongRouteBlockDuration = 333ms;
+
+}  // namespace
 
 Uplink::Uplink(const NodeContext& context, const MeshConfig& config, const Key& camera_key,
                MeshNode::PacketHandler packet_handler)
@@ -9,9 +17,15 @@ Uplink::Uplink(const NodeContext& context, const MeshConfig& config, const Key& 
       redundancy(config.protocol),
       allocation(parse_switches(config.protocol).allocation == Switches::Allocation::kGateway),
       scheduler(config.protocol, mix_seed(static_cast<std::uint64_t>(context.boot_id), 2)),
+      has_link_retries_(config.protocol.link_retry_limit < 0),
       self_(context.id),
       boot_id_(context.boot_id),
       camera_key_(camera_key) {}
+
+Duration Uplink::get_block_duration() const {
+  return has_link_retries_ && gateway_client.get_route().base_round_trip >= kMinLongRoundTrip ? kLongRouteBlockDuration
+                                                                                              : kBlockDuration;
+}
 
 BlockSealer Uplink::make_sealer(const BlockHeader& header, std::uint8_t attempt, std::size_t expected_media_size) {
   return {camera_key_, {boot_id_, seal_counter_++}, header, attempt, expected_media_size};

@@ -13,6 +13,8 @@ class Uplink {
   Uplink(const NodeContext& context, const MeshConfig& config, const Key& camera_key,
          MeshNode::PacketHandler packet_handler);
 
+  // For both streams.
+  [[nodiscard]] Duration get_block_duration() const;
   // The only source of block nonces in a boot, so none repeats.
   BlockSealer make_sealer(const BlockHeader& header, std::uint8_t attempt, std::size_t expected_media_size);
   // The result adds the size of the symbols that it sends to `sent_bytes`.
@@ -26,6 +28,7 @@ class Uplink {
   SendScheduler scheduler;
 
  private:
+  bool has_link_retries_;
   NodeId self_;
   BootId boot_id_;
   Key camera_key_;

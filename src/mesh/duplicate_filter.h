@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "wire/radio_frame.h"
+#include "mesh/packet.h"
 #include "wire/radio_node_id.h"
 
 namespace ridgeline {
@@ -17,9 +17,11 @@ class DuplicateFilter {
     const auto fingerprint = static_cast<std::uint32_t>(frame.digest >> 32) ^ pack_radio_node_id(frame.header.endpoint);
     const auto second = static_cast<std::uint8_t>(now.time_since_epoch() / 1s);
     // After a detour or a route change, the only copy can return to a node, at least two hops later.
+    const bool may_have_returned =
+        frame.header.detour_count > entry.detour_count || frame.header.hop_count >= entry.hop_count + 2 ||
+        (frame.header.detour_count < entry.detour_count && frame.header.hop_count > entry.hop_count);
     if (entry.fingerprint == fingerprint && static_cast<std::uint8_t>(second - entry.second) <= kRetentionSeconds &&
-        frame.header.detour_count <= entry.detour_count && frame.header.hop_count < entry.hop_count + 2 &&
-        (frame.header.detour_count == entry.detour_count || frame.header.hop_count <= entry.hop_count)) {
+        (!may_have_returned || is_clock_probe(frame.header))) {
       return true;
     }
     entry = {fingerprint, second, frame.header.hop_count, frame.header.detour_count};

@@ -102,9 +102,21 @@ void Forwarder::send_feedback_packets(MonotonicTime now) {
       return false;
     }
     Neighbor* const neighbor = find_feedback_hop(*packet);
-    if (neighbor) links_.send_packet(now, *neighbor, std::move(packet), /*is_sole_link=*/false);
-    return neighbor != nullptr;
+    if (!neighbor) return false;
+    if (is_clock_probe(packet->header) && packet->transmission_count == 0) send_probe_copy(now, *packet, *neighbor);
+    links_.send_packet(now, *neighbor, std::move(packet), /*is_sole_link=*/false);
+    return true;
   });
+}
+
+// The copy bypasses a fade on the link to `next_hop` sooner than a resend would. Each node forwards only one of them.
+void Forwarder::send_probe_copy(MonotonicTime now, const Packet& packet, const Neighbor& next_hop) {
+  Neighbor* const detour = links_.draw_common_neighbor(next_hop, packet.previous_hop);
+  if (!detour || detour->sender.is_window_full()) return;
+  PacketPointer copy =
+      make_packet(packet.header, packet.get_payload(), packet.origin_time, packet.digest, packet.previous_hop);
+  if (next_hop.id != packet.header.endpoint) copy->header.route.push_back(next_hop.id);
+  links_.send_packet(now, *detour, std::move(copy), /*is_sole_link=*/false);
 }
 
 // Takes the node nearest the camera that answers, which also skips a fade or a dead relay. If none does, a neighbor of

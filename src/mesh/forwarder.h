@@ -39,6 +39,7 @@ class Forwarder {
   };
 
   void enqueue_retries(MonotonicTime now);
+  void send_probe_copy(MonotonicTime now, const Packet& packet, const Neighbor& next_hop);
   Neighbor* find_feedback_hop(Packet& packet);
   // Returns false if the packets for `gateway` must wait.
   bool send_to_next_hop(MonotonicTime now, GatewayId gateway);

@@ -23,6 +23,11 @@ constexpr TrafficClass classify_packet(const PacketHeader& header) {
   return header.priority == Priority::kWatched ? TrafficClass::kWatched : TrafficClass::kLive;
 }
 
+// Feedback whose delay bounds the age of a camera's video, and so is worth a second copy at every hop.
+constexpr bool is_clock_probe(const PacketHeader& header) {
+  return header.kind == PacketKind::kFeedback && header.priority == Priority::kEssential;
+}
+
 // A packet that this node is responsible for, until a neighbor acks it or it is dropped. It is one allocation, whose
 // first cache line has all that an ack touches.
 struct Packet : boost::intrusive_ref_counter<Packet, boost::thread_unsafe_counter> {

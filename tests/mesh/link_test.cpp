@@ -103,6 +103,16 @@ TEST(DuplicateFilterTest, PassesAReturningPacketAndAnIndexCollision) {
   }
 }
 
+// Every node sends two copies, which would otherwise multiply.
+TEST(DuplicateFilterTest, PassesAClockProbeOnlyOnceWhateverItsPath) {
+  DuplicateFilter filter;
+  for (DataFrame frame : {make_frame(5), make_frame(7), make_frame(6, 1)}) {
+    frame.header.kind = PacketKind::kFeedback;
+    frame.header.priority = Priority::kEssential;
+    EXPECT_EQ(filter.check_and_insert(kNow, frame), frame.header.hop_count != 5);
+  }
+}
+
 TEST(LinkHealthTest, PassesATestWhoseAnswersArriveAfterTheNextProbe) {
   LinkHealth health;
   MonotonicTime now{100s};

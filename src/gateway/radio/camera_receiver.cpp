@@ -32,6 +32,9 @@ constexpr Duration kLossReportDuration = 1s;
 constexpr Duration kConfirmationRepeatDelay = 50ms;
 // A camera with more unsaved video than this is backfilling.
 constexpr Duration kMaxLiveSaveDelay = 3s;
+// The fastest feedback's delay adds to every block's age. On a route this long, all ordinary feedback meets fades.
+constexpr std::size_t kMinProbedHopCount = 24;
+constexpr Duration kClockProbeInterval = 1s;
 // A gateway that may have missed epochs, or whose time may be wrong, lets the others answer a new boot first.
 constexpr Duration kUnreliableGrantDelay = 2s;
 
@@ -163,6 +166,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     // Live blocks that have arrived before the handshake that bounds their age, oldest first.
     std::vector<WaitingBlock> waiting_blocks;
     MonotonicTime confirmation_time = kDistantPast;
+    MonotonicTime probe_time = kDistantPast;
     // When a block was last reported as overdue, and when one last had heavy loss.
     MonotonicTime overdue_time = kDistantPast;
     MonotonicTime heavy_loss_time = kDistantPast;
@@ -380,7 +384,10 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   }
 
   void send_feedback(MonotonicTime now, CameraId id, Camera& camera, std::vector<OverdueBlock> overdue_blocks = {}) {
-    send_to_camera(now, id, camera.route, make_sealed_feedback(now, id, camera, std::move(overdue_blocks)));
+    const bool is_probe = camera.route.size() >= kMinProbedHopCount && now - camera.probe_time >= kClockProbeInterval;
+    if (is_probe) camera.probe_time = now;
+    send_to_camera(now, id, camera.route, make_sealed_feedback(now, id, camera, std::move(overdue_blocks)),
+                   is_probe ? Priority::kEssential : Priority::kNormal);
   }
 
   Bytes make_sealed_feedback(MonotonicTime now, CameraId id, Camera& camera, std::vector<OverdueBlock> overdue_blocks) {
@@ -400,11 +407,15 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
     return seal_message(scope, {context_.boot_id, ++feedback_counter_}, encode_feedback(feedback));
   }
 
-  void send_to_camera(MonotonicTime now, CameraId id, const std::vector<NodeId>& route, ByteView payload) {
-    mesh_.send_packet(
-        now,
-        {.kind = PacketKind::kFeedback, .gateway = context_.id.index, .endpoint = {Role::kCamera, id}, .route = route},
-        payload);
+  void send_to_camera(MonotonicTime now, CameraId id, const std::vector<NodeId>& route, ByteView payload,
+                      Priority priority = Priority::kNormal) {
+    mesh_.send_packet(now,
+                      {.kind = PacketKind::kFeedback,
+                       .priority = priority,
+                       .gateway = context_.id.index,
+                       .endpoint = {Role::kCamera, id},
+                       .route = route},
+                      payload);
   }
 
   // A relay notices a dead link only by sending on it, and then reports it. So one packet follows a silent camera's
