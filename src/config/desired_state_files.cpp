@@ -8,13 +8,11 @@ namespace ridgeline {
 namespace {
 
 template <typename T>
-std::shared_ptr<const T> load_file(const std::filesystem::path& path, std::optional<T> (*parse)(ByteView)) try {
-  const SharedBytes bytes = read_binary_file(path);
+std::shared_ptr<const T> parse_file(const std::filesystem::path& path, const SharedBytes& bytes,
+                                    std::optional<T> (*parse)(ByteView)) {
   if (bytes.empty()) return nullptr;
   if (std::optional<T> value = parse(bytes.view())) return std::make_shared<const T>(*std::move(value));
   throw ConfigError(fmt::format("{} is truncated, damaged or of a later version; copy it again", path.string()));
-} catch (const std::system_error& error) {
-  throw ConfigError(error.what());
 }
 
 }  // namespace
@@ -26,9 +24,15 @@ SharedBytes read_binary_file(const std::filesystem::path& path) {
   return file->read(0, file->get_size());
 }
 
-DesiredState load_desired_state(const std::filesystem::path& directory) {
-  return {load_file(directory / kFleetBundleFileName, parse_fleet_bundle),
-          load_file(directory / kReleaseFileName, parse_release)};
+DesiredState load_desired_state(const std::filesystem::path& directory) try {
+  const std::filesystem::path bundle_path = directory / kFleetBundleFileName;
+  DesiredState state{parse_file(bundle_path, read_binary_file(bundle_path), parse_fleet_bundle)};
+  const SharedBytes release = read_binary_file(directory / kReleaseFileName);
+  state.cancellation_serial = parse_cancellation(release.view()).value_or(0);
+  if (state.cancellation_serial == 0) state.release = parse_file(directory / kReleaseFileName, release, parse_release);
+  return state;
+} catch (const std::system_error& error) {
+  throw ConfigError(error.what());
 }
 
 }  // namespace ridgeline

@@ -64,6 +64,7 @@ void FilesUpdater::set_installed_files(NodeConfigText text) {
   if (text == installed_text_) return;
   running_ = check_files(0, text, {});
   installed_text_ = std::move(text);
+  offered_tickets_.reset();
   slots_.set_base_digest(running_.digest);
   has_changed_ = true;
 }
@@ -77,6 +78,7 @@ void FilesUpdater::stage_files(const SignedBytes& signed_files, const std::vecto
   const TrialSlots::State& state = slots_.get_state();
   if (parsed->serial < std::max({state.min_serial, staged_ ? staged_->serial : 0, std::uint64_t{1}}))
     throw std::runtime_error("the files' serial " + std::to_string(parsed->serial) + " is older than the node's");
+  offered_tickets_ = tickets;
   if (state.trial || parsed->serial == running_.serial || parsed->serial == state.reverted_serial) return;
   Files files = check_files(parsed->serial, parsed->text, tickets);
   staged_.reset();

@@ -38,6 +38,10 @@ class FilesUpdater {
   [[nodiscard]] const NodeConfigText& get_installed_files() const { return installed_text_; }
   [[nodiscard]] const TrialSlots::State& get_slots() const { return slots_.get_state(); }
   [[nodiscard]] SlotStatus get_status() const;
+  // Those of the newest authentic files, even if the node has refused, reverted or only staged them.
+  [[nodiscard]] const std::vector<NeighborTicket>& get_tickets() const {
+    return offered_tickets_ ? *offered_tickets_ : running_.tickets;
+  }
   // Whether the running files have changed since the last call.
   bool take_change() { return std::exchange(has_changed_, false); }
 
@@ -69,6 +73,7 @@ class FilesUpdater {
   Files running_;
   NodeConfigText boot_text_;
   std::optional<Files> staged_;
+  std::optional<std::vector<NeighborTicket>> offered_tickets_;
   bool has_changed_ = true;
 };
 

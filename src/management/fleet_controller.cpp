@@ -48,7 +48,8 @@ void FleetController::set_desired_state(MonotonicTime now, DesiredState state) {
 }
 
 FleetController::Heartbeat FleetController::make_heartbeat() const {
-  return {state_.bundle ? state_.bundle->serial : 0, state_.release ? state_.release->manifest.serial : 0};
+  return {state_.bundle ? state_.bundle->serial : 0,
+          state_.release ? state_.release->manifest.serial : state_.cancellation_serial};
 }
 
 bool FleetController::handle_peer_message(MonotonicTime now, GatewayId peer, const Message& message) {
@@ -123,7 +124,7 @@ MonotonicTime FleetController::poll(MonotonicTime now) {
 FleetProgress FleetController::get_progress(MonotonicTime now) const {
   if (rollout_) return {true, rollout_->get_files_progress(now), rollout_->get_release_progress(now)};
   const Heartbeat own = make_heartbeat();
-  return {false, {own.files_serial}, {own.release_serial}};
+  return {false, {own.files_serial}, {state_.release ? own.release_serial : 0}};
 }
 
 }  // namespace ridgeline

@@ -60,6 +60,7 @@ NodeStatus NodeAgent::sync_state(MonotonicTime now, const SyncRequest& request) 
   // A confirmation must not outlast the restart that tests it.
   if (restart_time_ != kNever) return get_status(now);
   std::string files_refusal = catch_refusal([&] { sync_files(now, request); });
+  if (request.files) ticket_server_.set_tickets(files_.get_tickets());
   std::string release_refusal = catch_refusal([&] { sync_release(now, request); });
   restart_revert_timers(now);
   release_.record_contact();
@@ -134,7 +135,7 @@ MonotonicTime NodeAgent::poll(MonotonicTime now, MeshPort& port) {
   if (files_.take_change()) {
     const FilesUpdater::Files& files = files_.get_running_files();
     port.replace_mesh_keys(now, files.mesh_keys);
-    ticket_server_.set_tickets(files.tickets);
+    ticket_server_.set_tickets(files_.get_tickets());
     ticket_server_.answer_recent_requests(now, *radio_);
     ticket_client_.set_own_keys(now, files.serial, files.mesh_keys);
     if (files.serial == 0) request_call(now);

@@ -6,7 +6,15 @@
 namespace ridgeline {
 
 // The second byte of a record. Only append.
-enum class RecordType : std::uint8_t { kNodeFiles = 64, kFleetBundle, kManifest, kRelease, kSlots, kSlotContent };
+enum class RecordType : std::uint8_t {
+  kNodeFiles = 64,
+  kFleetBundle,
+  kManifest,
+  kRelease,
+  kSlots,
+  kSlotContent,
+  kCancellation
+};
 
 template <typename Record>
 Bytes encode_record(RecordType type, const Record& record) {

@@ -12,6 +12,10 @@ struct ReleaseRecord {
   Bytes image;
 };
 
+struct CancellationRecord {
+  std::uint64_t serial = 0;
+};
+
 constexpr std::size_t compute_image_bytes(std::size_t content_bytes) {
   return content_bytes + (content_bytes + kChunkDataBytes - 1) / kChunkDataBytes * kHashBytes;
 }
@@ -93,6 +97,15 @@ std::optional<Release> parse_release(ByteView bytes) {
   const std::optional<ReleaseManifest> manifest = record ? parse_manifest(record->manifest.content) : std::nullopt;
   if (!manifest || !is_complete(*manifest, record->image)) return std::nullopt;
   return Release{record->manifest, *manifest, SharedBytes(std::move(record->image))};
+}
+
+Bytes encode_cancellation(std::uint64_t serial) {
+  return encode_record(RecordType::kCancellation, CancellationRecord{serial});
+}
+
+std::optional<std::uint64_t> parse_cancellation(ByteView bytes) {
+  const std::optional<CancellationRecord> record = parse_record<CancellationRecord>(RecordType::kCancellation, bytes);
+  return record ? std::optional(record->serial) : std::nullopt;
 }
 
 }  // namespace ridgeline

@@ -10,7 +10,7 @@
 
 namespace ridgeline {
 
-// Beside a gateway's node.toml. Empty while there is no release.
+// Beside a gateway's node.toml. It has a release or a cancellation, and is empty or missing before the first.
 inline constexpr const char* kReleaseFileName = "release.bin";
 
 // A piece is what one packet carries.
@@ -69,5 +69,9 @@ std::optional<Bytes> extract_program(const ReleaseManifest& manifest, ByteView i
 Bytes encode_release(const Release& release);
 // Empty if the image does not match the manifest. Does not verify the signature.
 std::optional<Release> parse_release(ByteView bytes);
+
+// A cancellation takes the next serial of the releases, so it outranks the release at a gateway that has missed it.
+Bytes encode_cancellation(std::uint64_t serial);
+std::optional<std::uint64_t> parse_cancellation(ByteView bytes);
 
 }  // namespace ridgeline

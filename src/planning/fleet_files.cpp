@@ -125,9 +125,12 @@ std::uint64_t publish_release(const fs::path& output_directory, const std::vecto
   const Registry registry = load_registry(output_directory / kRegistryFile);
   if (!registry.signing_key)
     throw ConfigError(fmt::format("{} has no signing_key; run `ridgeline apply` first", kRegistryFile));
-  const std::uint64_t serial = program_paths.empty() ? 0 : make_next_serial(read_release_serial(output_directory));
-  const Bytes content =
-      serial == 0 ? Bytes() : encode_release(sign_programs(Signer(*registry.signing_key), serial, program_paths));
+  const std::uint64_t serial =
+      make_next_serial(parse_cancellation(read_binary_file(output_directory / kReleaseFileName).view())
+                           .value_or(read_release_serial(output_directory)));
+  const Bytes content = program_paths.empty()
+                            ? encode_cancellation(serial)
+                            : encode_release(sign_programs(Signer(*registry.signing_key), serial, program_paths));
   write_secret_file(output_directory / kReleaseFileName, view_text(content));
 
   const auto get_directory = [&](NodeId id) { return output_directory / "nodes" / make_directory_name(id); };
@@ -139,7 +142,7 @@ std::uint64_t publish_release(const fs::path& output_directory, const std::vecto
   write_gateway_files(output_directory, gateways, {kReleaseFileName, view_text(content)}, [&](NodeId id) {
     pending_actions.add_change(id, read_node_host(id, get_directory(id)), {NodeAction::kReload});
   });
-  return serial;
+  return program_paths.empty() ? 0 : serial;
 }
 
 }  // namespace ridgeline

@@ -255,6 +255,27 @@ TEST_F(AgentTest, TakesOnlyItsOwnNewerTicketAndOnlyWithoutARoute) {
   EXPECT_EQ(mesh_key, 'B');
 }
 
+TEST_F(AgentTest, PassesOnTheTicketsOfFilesThatItCannotStore) {
+  // The neighbor's radio, on which the node answers.
+  struct NeighborRadio final : Radio {
+    void send(MonotonicTime time, NodeId /*neighbor*/, ByteView frame) override { client->handle_frame(time, frame); }
+    void broadcast(MonotonicTime time, ByteView frame) override { agent->handle_unkeyed_frame(time, frame); }
+    NodeAgent* agent = nullptr;
+    TicketClient* client = nullptr;
+  } radio;
+  const Key neighbor_key = derive_management_key(kSecret, kNeighbor);
+  TicketClient client(kNeighbor, neighbor_key, now);
+  radio.agent = &*agent;
+  radio.client = &client;
+  agent->set_radio(radio);
+  disk.set_full(true);
+  const SyncRequest request{.files = sign_files(5, {"reload", "B"}),
+                            .tickets = {{kNeighbor, seal_ticket(neighbor_key, 5, {'B'})}}};
+  ASSERT_THAT(call_node(request).files.refusal, HasSubstr("cannot write"));
+  client.poll(now + 1s, false, radio);
+  EXPECT_EQ(client.take_new_keys().value_or(MeshKeys{}).key, Key{'B'});
+}
+
 TEST_F(AgentTest, ConfirmsAReleaseOnlyAfterItsSoak) {
   try_release(5);
   EXPECT_EQ(running_program, make_program(5));
