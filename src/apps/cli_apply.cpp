@@ -168,7 +168,10 @@ int run_apply(const ApplyOptions& options) {
   print_actions(result, directory);
   std::set<NodeId> ssh_nodes;
   for (const ProvisionedNode& node : result.nodes) {
-    if (std::ranges::count(options.ssh_labels, node.label) > 0) ssh_nodes.insert(node.id);
+    // The gateways no longer accept the management key that such a camera has.
+    const bool is_rekeyed =
+        node.id.role == Role::kCamera && std::ranges::count(changes.rekeyed_camera_labels, node.label) > 0;
+    if (is_rekeyed || std::ranges::count(options.ssh_labels, node.label) > 0) ssh_nodes.insert(node.id);
   }
   // An interrupted rotation is the one that was asked for.
   needs_rotation &= result.rotation_step == 0;

@@ -151,7 +151,10 @@ void replace_keys(Registry& registry, const RegistryChanges& changes) {
   std::set<std::string> labels(changes.rekeyed_camera_labels.begin(), changes.rekeyed_camera_labels.end());
   for (auto& [id, entry] : registry.entries) {
     if (!entry.camera_key) continue;
-    if (labels.erase(entry.label) > 0 || changes.replaces_all_keys) entry.camera_key = generate_key();
+    const bool is_revoked = labels.erase(entry.label) > 0;
+    if (is_revoked || changes.replaces_all_keys) entry.camera_key = generate_key();
+    // Otherwise the gateways would send the new key to whoever has the old keys.toml.
+    if (is_revoked) ++entry.key_generation;
   }
   if (labels.empty()) return;
   throw ConfigError(fmt::format(R"(--new-camera-key "{}": no camera in the site list has this id)", *labels.begin()));

@@ -15,7 +15,7 @@ struct RegistryEntry {
   MapSite site;
   // For a camera that is not removed.
   std::optional<Key> camera_key;
-  // Of its management key. A removal raises it, so that the row's return does not revive a stolen node.
+  // Of its management key. A removal or a new camera key raises it, so that a stolen node gets no new keys.
   std::uint32_t key_generation = 0;
 };
 

@@ -115,6 +115,14 @@ class ApplyLoopTest(unittest.TestCase):
         self.run_loop('case "$*" in *camera-0/) cp moved.csv sites.csv; ridgeline provision sites.csv valley;; esac')
         self.assert_camera_moves("::2", "::7")
 
+    def test_sends_a_new_camera_key_over_ssh_without_being_told_to(self):
+        self.run_loop()
+        (self.directory / "calls").write_text("")
+        # No gateway runs, so the command ends at its first failure to read the endpoints.
+        (self.directory / "hook").write_text("rm -f valley/endpoints.json")
+        self.run_shell("ridgeline apply sites.csv valley --new-camera-key C1")
+        self.assertIn("restart ridgeline-camera@0", (self.directory / "calls").read_text())
+
     def test_stops_a_removed_node(self):
         self.run_loop()
         self.provision_sites(SITES + SECOND_CAMERA, "--remove C1")

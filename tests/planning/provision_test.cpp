@@ -215,6 +215,17 @@ TEST_F(ProvisionTest, NoNodeHasTheSigningKeyAndARestoreKeepsIt) {
   EXPECT_TRUE(is_signed_by(Signer(key).get_public_key(), SignaturePurpose::kNodeFiles, bundle.nodes.front().files));
 }
 
+// Both keys are in one file, and gateways send the new camera key to whoever has the management key.
+TEST_F(ProvisionTest, ANewCameraKeyRevokesTheManagementKeyToo) {
+  provision_sites(kSites);
+  const NodeConfig stolen = load_node("camera-1");
+  provision_sites(kSites, {.rekeyed_camera_labels = {"c2"}});
+  const NodeConfig gateway = load_node("gateway-0");
+  ASSERT_NE(load_node("camera-1").management_key, stolen.management_key);
+  EXPECT_EQ(load_node("camera-1").management_key,
+            derive_management_key(*gateway.management_secret, stolen.id, gateway.key_generations.at(stolen.id)));
+}
+
 TEST_F(ProvisionTest, ANewKeyRestartsOnlyItsHolders) {
   provision_sites(kSites);
   EXPECT_THAT(provision_sites(kSites, {.rekeyed_camera_labels = {"c2"}}),
