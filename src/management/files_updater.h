@@ -16,6 +16,8 @@ class FilesHost {
   [[nodiscard]] virtual bool needs_restart(const NodeConfigText& running, const NodeConfigText& text) const = 0;
   // Applies checked files that need no restart, except for their mesh keys.
   virtual void reload_files(const NodeConfigText& text) = 0;
+  // Lets the node send to one more neighbor, until its next files. The address may be invalid.
+  virtual void add_neighbor(const Introduction& /*introduction*/) {}
 };
 
 // Decides which files a relay or camera node runs: the installed ones, or signed ones that came through the mesh.

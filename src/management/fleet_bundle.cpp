@@ -26,7 +26,8 @@ std::vector<NeighborTicket> list_neighbor_tickets(const FleetBundle& bundle, con
   std::vector<NeighborTicket> tickets;
   for (const std::uint32_t index : node.neighbors) {
     const BundleNode& neighbor = bundle.nodes[index];
-    if (!neighbor.ticket.empty()) tickets.push_back({neighbor.id, neighbor.ticket});
+    if (!neighbor.ticket.empty())
+      tickets.push_back({neighbor.id, add_introduction(neighbor.ticket, {node.id, node.address})});
   }
   return tickets;
 }

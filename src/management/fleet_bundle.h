@@ -33,6 +33,8 @@ struct BundleNode {
   NodeId id;
   // Indexes into FleetBundle::nodes.
   std::vector<std::uint32_t> neighbors;
+  // Of its radio.
+  std::string address;
   // The remaining fields are empty for a gateway.
   std::uint64_t files_digest = 0;
   SignedBytes files;

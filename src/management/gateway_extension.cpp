@@ -23,6 +23,14 @@ void GatewayExtension::handle_unkeyed_frame(MonotonicTime now, ByteView frame) {
   ticket_server_.answer_request(now, frame, *radio_);
 }
 
+MonotonicTime GatewayExtension::poll(MonotonicTime now, MeshPort& port) {
+  if (radio_ != nullptr) {
+    const std::scoped_lock lock(mutex_);
+    ticket_server_.offer_tickets(now, port, *radio_);
+  }
+  return image_server_.poll(now, port);
+}
+
 SharedBytes GatewayExtension::read_chunk(std::uint64_t serial, std::uint32_t chunk_index) {
   const std::scoped_lock lock(mutex_);
   if (!release_ || release_->manifest.serial != serial || chunk_index >= release_->manifest.count_chunks()) return {};

@@ -21,7 +21,7 @@ class GatewayExtension final : public MeshExtension {
   void handle_neighbor_packet(MonotonicTime now, NodeId sender, ByteView payload) override {
     image_server_.handle_packet(now, sender, payload);
   }
-  MonotonicTime poll(MonotonicTime now, MeshPort& port) override { return image_server_.poll(now, port); }
+  MonotonicTime poll(MonotonicTime now, MeshPort& port) override;
 
  private:
   SharedBytes read_chunk(std::uint64_t serial, std::uint32_t chunk_index);

@@ -38,6 +38,7 @@ Duration limit_revert_timeout(const SyncRequest& request) {
 
 NodeAgent::NodeAgent(AgentConfig config, FileSystem& file_system, FilesHost& host)
     : config_(std::move(config)),
+      host_(host),
       random_(mix_seed(static_cast<std::uint64_t>(config_.boot_id), 11)),
       files_(config_.id, config_.signing_public_key, file_system, host, std::move(config_.installed_files)),
       release_(config_.signing_public_key, file_system, config_.target, config_.running_release_serial, random_()),
@@ -144,6 +145,9 @@ MonotonicTime NodeAgent::poll(MonotonicTime now, MeshPort& port) {
   is_restart_due_ = now >= restart_time_;
   // Its state may have changed without the gateways' knowledge, or theirs without its own.
   if (!std::exchange(has_route_, port.has_route()) && has_route_) request_call(now);
+  if (const std::optional<Introduction> introduction = ticket_client_.take_introduction())
+    host_.add_neighbor(*introduction);
+  if (has_route_) ticket_server_.offer_tickets(now, port, *radio_);
   const MonotonicTime ticket_deadline = ticket_client_.poll(now, has_route_, *radio_);
   if (const std::optional<MeshKeys> keys = ticket_client_.take_new_keys()) port.replace_mesh_keys(now, *keys);
   const MonotonicTime release_deadline = release_.poll(now, port);

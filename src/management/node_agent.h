@@ -57,6 +57,7 @@ class NodeAgent final : public MeshExtension {
   MonotonicTime notify_gateway(MonotonicTime now, MeshPort& port);
 
   AgentConfig config_;
+  FilesHost& host_;
   Radio* radio_ = nullptr;
   Random random_;
   FilesUpdater files_;

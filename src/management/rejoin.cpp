@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "management/channel_packets.h"
-#include "mesh/mesh_extension.h"
 #include "wire/radio_node_id.h"
 
 namespace ridgeline {
@@ -23,6 +22,11 @@ constexpr Duration kTicketTimeout = 30s;
 constexpr Duration kMinAnswerInterval = kMinRequestInterval / 2;
 constexpr int kAnswerCopyCount = 2;
 constexpr std::size_t kMaxRecentRequestCount = 32;
+constexpr std::size_t kTicketBytes = kSealOverheadBytes + sizeof(Key);
+constexpr std::size_t kMaxIntroductionBytes = 64;
+constexpr Duration kOfferInterval = 3s;
+// Exceeds the interval of a camera's beacons.
+constexpr Duration kMinSilence = 30s;
 
 Bytes start_frame(FrameType type) { return {kUnkeyedFrameMarker, static_cast<std::uint8_t>(type)}; }
 
@@ -41,10 +45,25 @@ Bytes seal_ticket(const Key& management_key, std::uint64_t serial, const Key& me
   return seal_message(make_management_scope(management_key, ManagementPurpose::kTicket), {BootId{serial}}, mesh_key);
 }
 
+Bytes add_introduction(Bytes ticket, const Introduction& introduction) {
+  ByteWriter writer(ticket);
+  write_radio_node_id(writer, introduction.holder);
+  ticket.insert(ticket.end(), introduction.address.begin(), introduction.address.end());
+  return ticket;
+}
+
+void TicketServer::offer_tickets(MonotonicTime now, const MeshPort& port, Radio& radio) {
+  if (now < offer_time_) return;
+  offer_time_ = now + kOfferInterval;
+  for (const auto& [neighbor, entry] : tickets_) {
+    if (!port.has_heard(neighbor, now - kMinSilence)) send_ticket(now, {neighbor}, radio);
+  }
+}
+
 void TicketServer::set_tickets(const std::vector<NeighborTicket>& tickets) {
   tickets_.clear();
   for (const auto& [neighbor, ticket] : tickets) {
-    if (ticket.size() == kSealOverheadBytes + sizeof(Key)) tickets_[neighbor] = {ticket};
+    if (ticket.size() <= kTicketBytes + kMaxIntroductionBytes) tickets_[neighbor] = {ticket};
   }
 }
 
@@ -89,14 +108,20 @@ void TicketClient::set_own_keys(MonotonicTime now, std::uint64_t serial, const M
 
 bool TicketClient::handle_frame(MonotonicTime now, ByteView frame) {
   ByteReader reader = open_frame(frame, FrameType::kTicket);
-  const ByteView ticket = reader.read_remaining();
-  if (!reader.is_valid() || outage_time_ > now - kMinOutage || peek_ticket_serial(ticket) <= get_serial()) return false;
+  const ByteView ticket = reader.read_bytes(kTicketBytes);
+  const std::uint64_t serial = peek_ticket_serial(ticket);
+  if (!reader.is_valid() || outage_time_ > now - kMinOutage || serial <= own_serial_ || serial < ticket_serial_)
+    return false;
   const auto opened = open_message(make_management_scope(management_key_, ManagementPurpose::kTicket), ticket);
   if (!opened || opened->plaintext.size() != sizeof(Key)) return false;
+  const NodeId holder = read_radio_node_id(reader);
+  const ByteView address = reader.read_remaining();
+  if (reader.is_valid() && holder != self_) introduction_ = {holder, {address.begin(), address.end()}};
+  if (serial == ticket_serial_) return false;
   MeshKeys keys{.accepted_key = own_keys_.key};
   std::ranges::copy(opened->plaintext, keys.key.begin());
   const bool is_new = keys.key != own_keys_.key;
-  ticket_serial_ = peek_ticket_serial(ticket);
+  ticket_serial_ = serial;
   new_keys_ = is_new ? keys : own_keys_;
   outage_time_ = now;
   return is_new;

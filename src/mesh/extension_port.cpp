@@ -24,6 +24,11 @@ class MeshNode::ExtensionPort final : public MeshPort {
     return summaries;
   }
 
+  [[nodiscard]] bool has_heard(NodeId id, MonotonicTime time) const override {
+    const Neighbor* const neighbor = node_.links_.find_neighbor(id);
+    return neighbor != nullptr && neighbor->last_heard_time >= time;
+  }
+
   std::optional<Duration> send_to_neighbor(MonotonicTime now, NodeId id, std::span<const Bytes> payloads) override {
     Neighbor* const neighbor = node_.links_.find_neighbor(id);
     if (!neighbor || !neighbor->sender.is_up() || !neighbor->can_send(now) ||

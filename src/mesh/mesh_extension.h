@@ -32,6 +32,8 @@ class MeshPort {
   [[nodiscard]] virtual Duration get_packet_wait() const = 0;
   // The relays and gateways whose links are up.
   [[nodiscard]] virtual std::vector<NeighborSummary> list_neighbors(MonotonicTime now) const = 0;
+  // Whether an authentic frame of `neighbor` has arrived since `time`.
+  [[nodiscard]] virtual bool has_heard(NodeId /*neighbor*/, MonotonicTime /*time*/) const { return true; }
   // Sends one aggregate, without link retries, and returns its airtime. Empty if the link or its radio has no room.
   virtual std::optional<Duration> send_to_neighbor(MonotonicTime now, NodeId neighbor,
                                                    std::span<const Bytes> payloads) = 0;

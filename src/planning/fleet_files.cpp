@@ -31,7 +31,8 @@ std::vector<std::uint32_t> list_radio_sites(const Plan& plan) {
   return indexes;
 }
 
-FleetBundle make_bundle(const Registry& registry, const Plan& plan, const std::vector<NodeConfigText>& texts) {
+FleetBundle make_bundle(const Registry& registry, const Plan& plan, const AddressBook& addresses,
+                        const std::vector<NodeConfigText>& texts) {
   const std::vector<std::uint32_t> sites = list_radio_sites(plan);
   std::vector<std::uint32_t> node_indexes(plan.sites.size());
   for (std::uint32_t index = 0; index < sites.size(); ++index) node_indexes[sites[index]] = index;
@@ -43,6 +44,7 @@ FleetBundle make_bundle(const Registry& registry, const Plan& plan, const std::v
                                                               registry.entries.at(site.id).key_generation);
     for (const std::uint32_t neighbor : site.neighbors) node.neighbors.push_back(node_indexes[neighbor]);
     std::ranges::sort(node.neighbors);
+    node.address = to_string(addresses.at(site.id));
   });
   return bundle;
 }
@@ -96,8 +98,9 @@ void update_fleet_serial(Registry& registry, const Plan& plan, const std::vector
     registry.fleet_serial = make_next_serial(registry.fleet_serial);
 }
 
-Bytes sign_fleet_bundle(const Registry& registry, const Plan& plan, const std::vector<NodeConfigText>& texts) {
-  return registry.signing_key ? encode_fleet_bundle(make_bundle(registry, plan, texts)) : Bytes();
+Bytes sign_fleet_bundle(const Registry& registry, const Plan& plan, const AddressBook& addresses,
+                        const std::vector<NodeConfigText>& texts) {
+  return registry.signing_key ? encode_fleet_bundle(make_bundle(registry, plan, addresses, texts)) : Bytes();
 }
 
 void write_fleet_files(const fs::path& output_directory, const Plan& plan, ByteView bundle,

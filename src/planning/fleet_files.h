@@ -12,7 +12,8 @@ void update_fleet_serial(Registry& registry, const Plan& plan, const std::vector
                          bool renews_serial);
 
 // Empty if the signing key is lost: an empty file replaces the host's, which copying the directory would not delete.
-Bytes sign_fleet_bundle(const Registry& registry, const Plan& plan, const std::vector<NodeConfigText>& texts);
+Bytes sign_fleet_bundle(const Registry& registry, const Plan& plan, const AddressBook& addresses,
+                        const std::vector<NodeConfigText>& texts);
 
 // Gives each gateway with a radio `bundle` and the present release. Calls `record_change` before it changes a file.
 void write_fleet_files(const std::filesystem::path& output_directory, const Plan& plan, ByteView bundle,

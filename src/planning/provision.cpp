@@ -132,8 +132,8 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   const std::string sites_text = sites_future.get();
   update_fleet_serial(registry, plan, writer.get_radio_texts(), changes.is_applied_over_mesh);
   // It reads only fields of the registry that no longer change.
-  auto bundle_future =
-      std::async(std::launch::async, [&] { return sign_fleet_bundle(registry, plan, writer.get_radio_texts()); });
+  auto bundle_future = std::async(
+      std::launch::async, [&] { return sign_fleet_bundle(registry, plan, network.radio, writer.get_radio_texts()); });
   if (changes.replaces_all_keys) revoke_certificates(output_directory, network);
   record_settings(output_directory, plan.settings);
   record_addresses(output_directory, network);

@@ -111,13 +111,16 @@ class Fleet(Installation):
         for site, row in rows.items():
             role, parent, _ = self.sites[site]
             if parent:
-                run_command("ip", "link", "add", f"to-{parent}", "netns", site, "type", "veth",
-                            "peer", "name", f"to-{site}", "netns", parent)
-                self.start_interface(site, f"to-{parent}", "address")
-                self.start_interface(parent, f"to-{site}", "address")
+                self.create_link(site, parent)
             Path("reachable", row["directory"]).touch()
             self.start_process(site, "ip", "netns", "exec", site, "sh", "-c", SUPERVISOR, row["directory"],
                                BINARY_DIRECTORY / f"ridgeline-{role}")
+
+    def create_link(self, site, parent):
+        run_command("ip", "link", "add", f"to-{parent}", "netns", site, "type", "veth",
+                    "peer", "name", f"to-{site}", "netns", parent)
+        self.start_interface(site, f"to-{parent}", "address")
+        self.start_interface(parent, f"to-{site}", "address")
 
     def start_interface(self, site, name, column):
         address = self.nodes[site][column].partition(":")[0]
@@ -210,6 +213,24 @@ class FleetTest(unittest.TestCase):
         with ThreadPoolExecutor() as pool:
             self.assertTrue(list(pool.map(echo_body, bodies)) == bodies)
         fleet.stop_process("tunnel")
+
+    def test_a_relay_whose_only_link_moves_while_it_is_dark_follows(self):
+        fleet = self.fleet
+        fleet.sites["MOVED"] = ["relay", "R1", ""]
+        fleet.create_hosts()
+        fleet.apply_plan("--ssh", "MOVED")
+        fleet.end_bench_access()
+        fleet.wait_until_current()
+        fleet.set_power("MOVED", False)
+        fleet.sites["MOVED"][1] = "R2"
+        fleet.create_link("MOVED", "R2")
+        fleet.write_plan()
+        fleet.start_process("apply", BINARY_DIRECTORY / "ridgeline", "apply", "sites.csv", "output")
+        wait_until(lambda: [node["site_id"] for node in fleet.get_json("/fleet")["files"]["nodes"]] == ["MOVED"],
+                   "its neighbors have their new lists")
+        fleet.set_power("MOVED", True)
+        fleet.wait_until_current()
+        self.assertEqual(fleet.processes.pop("apply").wait(COMMAND_TIMEOUT_S), 0)
 
     def test_a_change_that_cuts_a_relay_off_reverts(self):
         fleet = self.fleet

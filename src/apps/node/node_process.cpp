@@ -134,9 +134,24 @@ MeshKeys NodeProcess::check_files(const NodeConfigText& text) const {
 
 void NodeProcess::reload_files(const NodeConfigText& text) {
   const NodeConfig config = parse_node_config(text, config_path_);
+  introduced_neighbors_.clear();
   transport_->set_neighbors(config.radio.neighbors);
   store_key_ids(config.mesh.get_keys());
   log_message("applied the files from a gateway");
+}
+
+void NodeProcess::add_neighbor(const Introduction& introduction) {
+  constexpr std::size_t kMaxIntroducedCount = 16;
+  const std::optional<SocketAddress> address = SocketAddress::parse(introduction.address);
+  if (!address || address->get_family() != config_.radio.listen_address.get_family()) return;
+  const bool is_listed = std::ranges::binary_search(transport_->get_neighbors(), introduction.holder) &&
+                         !introduced_neighbors_.contains(introduction.holder);
+  if (is_listed) return;
+  if (introduced_neighbors_.size() == kMaxIntroducedCount) introduced_neighbors_.clear();
+  introduced_neighbors_[introduction.holder] = *address;
+  AddressBook neighbors = parse_node_config(agent_->get_files(), config_path_).radio.neighbors;
+  neighbors.insert(introduced_neighbors_.begin(), introduced_neighbors_.end());
+  transport_->set_neighbors(neighbors);
 }
 
 void NodeProcess::poll_agent() {

@@ -65,6 +65,7 @@ class NodeProcess final : private ManagedNode, private FilesHost {
     return !list_unreloadable_keys(running, text).empty();
   }
   void reload_files(const NodeConfigText& text) override;
+  void add_neighbor(const Introduction& introduction) override;
   // May replace the process by a release. Selects config_.
   void start_agent(const NodeConfigText& installed_text);
   void poll_agent();
@@ -81,6 +82,8 @@ class NodeProcess final : private ManagedNode, private FilesHost {
   // These two are empty unless the node takes its files and programs from the gateways.
   std::unique_ptr<FileSystem> management_directory_;
   std::optional<NodeAgent> agent_;
+  // The neighbors that tickets have introduced since the last reload.
+  AddressBook introduced_neighbors_;
   MonotonicTime watchdog_time_ = kNever;
   std::unique_ptr<FileSystem> file_system_;
   std::optional<UdpTransport> transport_;

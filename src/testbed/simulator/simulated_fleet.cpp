@@ -115,6 +115,7 @@ void SimulatedFleet::publish_bundle(Cluster& cluster) {
   for (const Site& site : topology_.sites) {
     bundle.nodes.push_back(make_bundle_node(keys_, {site.id, bundle.serial, make_files(site.id)}));
     bundle.nodes.back().neighbors = site.neighbors;
+    bundle.nodes.back().address = to_string(make_address(topology_.get_site_index(site.id)));
   }
   state_.bundle = std::make_shared<const FleetBundle>(std::move(bundle));
   publish_state(cluster);
