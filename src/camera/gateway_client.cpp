@@ -24,7 +24,7 @@ constexpr Duration kRouteTimeout = 1s;
 // The unit is the nearest gateway's distance, so that the prices' noise causes no detour on a small map.
 constexpr double kSurchargeWeight = 1.1;
 constexpr double kSurchargeScaleM = 3000;
-constexpr double kDelayWeight = 0.7;
+constexpr double kDelayWeight = 3;
 constexpr Duration kDelayScale = 300ms;
 constexpr double kPeakLoadDecaySeconds = 8;
 // While the primary's load falls, enough cameras have left. Its cost is then lower by this share of the fall.
