@@ -190,11 +190,13 @@ MonotonicTime LiveSender::poll(MonotonicTime now) {
 }
 
 // Blocks that complete in quick succession would overtake each other: those of a backlog or a restart, and a small one.
-MonotonicTime LiveSender::compute_hold_time(const Entry& entry, const Entry* previous) {
+MonotonicTime LiveSender::compute_hold_time(const Entry& entry, const Entry* previous) const {
   if (!previous || !previous->block || entry.block.value().get_plan().is_paced()) return kDistantPast;
   if (entry.job.stale_picture_age > kFrozenPictureAge) return kDistantPast;
   const MonotonicTime limit = entry.header.capture_time + kMaxHoldAge;
   if (previous->complete_time == kNever) return limit;
+  // The camera has left that gateway because its route is slower.
+  if (previous->gateway != entry.gateway && !has_left_failed_gateway(previous->gateway)) return limit;
   // A larger block needs longer on the route.
   const double size_ratio = static_cast<double>(previous->block->count_source_symbols()) /
                             static_cast<double>(entry.block.value().count_source_symbols());

@@ -88,7 +88,7 @@ class LiveSender {
   Entry make_entry(MonotonicTime now, const Opening& opening, const Entry* previous);
   [[nodiscard]] PacketClass get_packet_class(const Entry& entry) const;
   OutgoingBlock::SymbolSink make_sink(MonotonicTime now, const Entry& entry);
-  [[nodiscard]] static MonotonicTime compute_hold_time(const Entry& entry, const Entry* previous);
+  [[nodiscard]] MonotonicTime compute_hold_time(const Entry& entry, const Entry* previous) const;
   MonotonicTime send_symbols(MonotonicTime now, Entry& entry, const Entry* previous);
   MonotonicTime send_tail_repair(MonotonicTime now, Entry& entry);
   void report_sent(Entry& entry);
