@@ -45,3 +45,38 @@ Commit 555e45d, on the same layout and seeds. Relay hosts had up to 29 to 36% st
 Steal time of 35 to 50% now costs no video. In 8102, one relay host had 69 to 74% for 3 s, and later another 52 to 63% for 7 s. That leaves
 2 to 4 of 8 cores, and its nodes need about 3, so the shortage was real. Of 499 undelivered blocks, 365 were shed, for up to 7 s after
 an onset. Routes cannot avoid such a host, because it holds a whole sector.
+
+## The state
+
+`state` ran at full size, twice, and **missed by far**. As written, one gateway would send 14.6 Gbit/s, which no such host can, so viewer gateways were
+added. Each of the 21 radio gateways, viewer gateways and 21 archive nodes had a host of its own. No saved block was lost, and no picture was wrong or late.
+
+| | 0fa8bd4 | ac613dc |
+| --- | --- | --- |
+| Hosts; cores; viewer gateways; hosts of relays and cameras | 119; 788; 16; 40 | 137; 892; 32; 32 |
+| Steal time: mean; highest; hosts over 35% | 17%; 62%; 17 | 20%; 58%; 27 |
+| Viewable; worst 1% | **0.41; 0** | **0.56; 0** |
+| Saved when the run ended | 0.93 | 0.80 |
+| Violations | 1,093 `slow_reroute` | 278 `slow_reroute`, 9 `unreported_missing` |
+| Of about 101,000 blocks: lost after decoding; shed; never decoded | 50,509; 6,805; 866 | 20,791; 18,916; 2,347 |
+| Frame to viewer p50; p99, ms (limit 27; 40) | 657; 1,699 | 495; 1,586 |
+| Last frame to decoded, ms: p50; the cameras' p99 at half, 90% and last | 202; 476, 1,458, 2,812 | 277; 945, 1,867, 3,161 |
+| Released to viewer, the same | 262; 1,039, 1,286, 1,483 | 63; 588, 1,026, 1,363 |
+| Decoded to saved, the same | 75; 231, 524, 4,559 | 63; 218, 609, 6,246 |
+| Computing; waiting for a CPU, % of a core: relay | 1.2; 8.9 | 1.3; 18.0 |
+| Gateway | 121; 41 | 123; 44 |
+| Archive node (and a third of the time for its disk) | 67; 57 | 73; 59 |
+| Cameras turned away; gateways that limited their viewers, at the end | 596; 10 | 1,719; 6 |
+
+The machines mostly waited, and the wired side turned a few slow hosts into a failure of all:
+
+1. **One slow peer counted as a slow link.** A radio gateway feeds every viewer gateway, and took the longest of their queues for its own. It then held back the
+   archive's direct copies, saw saving lag, and turned cameras away. 12 of 21 gateways logged lines such as "the wired link saves 353.5 of 345.8 Mbit/s". The cameras
+   crowded into other districts, which probably explains much of the shedding. Now peers that carry half of the bytes must be delayed. With one of three viewer gateways
+   at 8 or 12 Mbit/s, a test turned away 12 of 12 cameras before, and none after. `state` has not run with this fix.
+2. **A slow viewer gateway keeps its share of the cameras.** It distributes them to all others, so its delay reaches every dispatcher. In the second run, six viewer gateways
+   had over 35% steal time, and gateways found a peer unreachable 308 times, 88 of them the same one. It should hand its cameras on. Not fixed.
+3. **In the first run, viewer gateways were full:** each sent 3 to 4 Gbit/s through its host's tunnel. Whether the gateway's thread or the tunnel was the limit is unknown.
+4. A viewer gateway whose saving lags cuts its viewers to 15% as a trial, also if its CPU is the cause. That happened 12 times in the second run.
+
+The 9 `unreported_missing` were not traced, since the history was too large to keep. The run with a power loss waits until the run without one holds.

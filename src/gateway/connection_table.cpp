@@ -24,6 +24,29 @@ struct IteratorRange {
   [[nodiscard]] Iterator end() const { return last; }
 };
 
+// Of the bytes of their kind. A delay of fewer is due to their own lines.
+constexpr double kDelayedViewerShare = 0.2;
+constexpr double kDelayedPeerShare = 0.5;
+
+struct QueueSample {
+  Duration delay{};
+  std::uint64_t recent_bytes = 0;
+};
+
+// The longest delay that at least `min_count` connections reach, which carry `min_share` of the bytes.
+Duration find_shared_delay(std::vector<QueueSample> samples, double min_share, std::size_t min_count) {
+  std::ranges::sort(samples, std::greater(), &QueueSample::delay);
+  std::uint64_t total_bytes = 0;
+  for (const QueueSample& sample : samples) total_bytes += sample.recent_bytes;
+  std::uint64_t delayed_bytes = 0;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    delayed_bytes += samples[index].recent_bytes;
+    if (index + 1 >= min_count && static_cast<double>(delayed_bytes) >= min_share * static_cast<double>(total_bytes))
+      return samples[index].delay;
+  }
+  return {};
+}
+
 }  // namespace
 
 auto ConnectionTable::get_connections(Role role) {
@@ -298,24 +321,16 @@ void ConnectionTable::flush_queues(MonotonicTime now) {
 }
 
 Duration ConnectionTable::compute_queue_delay(MonotonicTime now, bool includes_peers) const {
-  Duration peer_delay{};
-  std::vector<std::pair<Duration, std::uint64_t>> delays;
-  std::uint64_t total_bytes = 0;
+  std::vector<QueueSample> viewers;
+  std::vector<QueueSample> peers;
   for (const auto& [node, connection] : connections_) {
+    const QueueSample sample{connection.subscriber.get_queue_delay(now), connection.subscriber.get_recent_bytes()};
+    if (node.role == Role::kViewer && sample.recent_bytes > 0) viewers.push_back(sample);
     if (includes_peers && node.role == Role::kGateway && !services_.monitor.is_suspect(node.index))
-      peer_delay = std::max(peer_delay, connection.subscriber.get_queue_delay(now));
-    if (node.role != Role::kViewer || connection.subscriber.get_recent_bytes() == 0) continue;
-    total_bytes +=
-        delays.emplace_back(connection.subscriber.get_queue_delay(now), connection.subscriber.get_recent_bytes())
-            .second;
+      peers.push_back(sample);
   }
-  std::ranges::sort(delays, std::greater());
-  std::uint64_t slower_bytes = 0;
-  for (std::size_t index = 0; index < delays.size(); ++index) {
-    slower_bytes += delays[index].second;
-    if (index > 0 && 5 * slower_bytes >= total_bytes) return std::max(peer_delay, delays[index].first);
-  }
-  return peer_delay;
+  return std::max(find_shared_delay(std::move(viewers), kDelayedViewerShare, /*min_count=*/2),
+                  find_shared_delay(std::move(peers), kDelayedPeerShare, /*min_count=*/1));
 }
 
 int ConnectionTable::count_viewers() const {

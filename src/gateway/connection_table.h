@@ -49,7 +49,7 @@ class ConnectionTable {
   // Sends what has waited for the ViewerBudget, to the connections in turn.
   void flush_queues(MonotonicTime now);
 
-  // As in ViewerOffload::Sample. One slow viewer alone does not count, but one slow peer does if `includes_peers`.
+  // As in ViewerOffload::Sample. One slow viewer alone does not count, nor do peers with a minority of the bytes.
   [[nodiscard]] Duration compute_queue_delay(MonotonicTime now, bool includes_peers) const;
   [[nodiscard]] std::uint64_t get_acked_bytes() const { return counters_.acked_bytes; }
   [[nodiscard]] int count_viewers() const;

@@ -184,6 +184,22 @@ TEST(ViewerGateway, ViewerDoesNotBlameItsLineForAFaultOfTheSourcesLink) {
   }
 }
 
+TEST(ViewerGateway, SlowLinkOfOneMovesNoCameraOfARadioGateway) {
+  for (const std::int64_t rate_mbit_s : {4, 8, 12, 16}) {
+    TestCluster cluster(6, 3, {}, 3);
+    cluster.run_for(1500ms);
+    for (CameraId camera = 0; camera < kCameraCount; ++camera) cluster.add_camera(camera, 0).block_bytes = kBlockBytes;
+    for (const GatewayId gateway : {3, 4, 5}) {
+      TestViewer& viewer = cluster.add_viewer({gateway});
+      for (CameraId camera = 0; camera < kCameraCount; ++camera) viewer.subscribe(camera);
+    }
+    cluster.run_for(3s);
+    cluster.get_status(3).link_rate = DataRate{rate_mbit_s * 1'000'000};
+    cluster.run_for(10s);
+    EXPECT_THAT(cluster.get_receiver(0).turned_away_cameras, ::testing::IsEmpty()) << rate_mbit_s << " Mbit/s";
+  }
+}
+
 TEST(Distribution, VideoEntersEachSiteOnceAndStartsAtTheNearest) {
   const std::vector<ViewerGateway> gateways{{1, {0, 0}}, {2, {10, 0}}, {3, {50e3, 0}}, {4, {50e3, 0}}, {5, {90e3, 0}}};
   std::set<GatewayId> roots;
