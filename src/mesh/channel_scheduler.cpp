@@ -8,7 +8,8 @@ namespace ridgeline {
 namespace {
 
 // 802.11 aggregates no more. A relay forwards an aggregate once it is complete, so each hop adds its airtime, which is
-// therefore only as long as it takes to amortize the channel access.
+// therefore only as long as it takes to amortize the channel access. On an unsteady link, short ones get more acks
+// through.
 constexpr std::size_t kMaxAggregateFrameCount = 32;
 constexpr Duration kMinAggregateAirtime = 1500us;
 constexpr int kAggregateAccessRatio = 30;
@@ -42,10 +43,6 @@ constexpr int kWindowExcessFrameCount = 11;
 constexpr Duration kMaxWindowExcess = 90ms;
 constexpr int kWindowSampleCount = 4;
 constexpr int kMinWindowFrameCount = 4;
-// Below this reception rate, fades explain missing acks, and only frames that are sent blindly use the gaps between
-// them. Frames then load the window less.
-constexpr double kTypicalReceptionRate = 0.8;
-constexpr int kWindowLoadExponent = 4;
 // Each frame loads the window by at least this, since a link can seem far faster than it is.
 constexpr Duration kMinFrameLoad = 50us;
 // A full window gives no sample of the ambient delay, so it drains after the longer of these, if frames wait this long.
@@ -133,7 +130,8 @@ std::size_t ChannelScheduler::begin_aggregate(const LinkModel& link) {
   if (is_window_full()) return 1;
   const Duration airtime = has_short_queue()
                                ? kShortQueueBacklog
-                               : std::max(kMinAggregateAirtime, kAggregateAccessRatio * meter_.get_access_time());
+                               : std::max(std::chrono::ceil<Duration>(link.get_steadiness() * kMinAggregateAirtime),
+                                          kAggregateAccessRatio * meter_.get_access_time());
   const Duration measurement_age = begin_time_ - link.get_airtime_report_time();
   if (link.get_frame_airtime() > airtime && measurement_age < kPairInterval && meter_.get_wait() < kSignificantWait)
     return 1;
@@ -148,10 +146,9 @@ ChannelScheduler::Reservation ChannelScheduler::reserve_airtime(MonotonicTime no
   overdue_time_ = prediction.departure_time + std::max(aggregate.timeout, get_stall_duration(now));
   if (!unconfirmed_receiver_) unconfirmed_receiver_ = aggregate.receiver;
   if (stall_time_ == kNever && unconfirmed_receiver_ != aggregate.receiver) stall_time_ = overdue_time_;
-  const double share = std::min(1.0, aggregate.reception_rate / kTypicalReceptionRate);
-  total_airtime_ +=
-      std::chrono::ceil<Airtime>(std::max<Airtime>(airtime, kMinFrameLoad) *
-                                 std::max(std::pow(share, kWindowLoadExponent), meter_.get_retry_weight()));
+  // On an unsteady link, fades explain missing acks, and only frames that are sent blindly use the gaps between them.
+  total_airtime_ += std::chrono::ceil<Airtime>(std::max<Airtime>(airtime, kMinFrameLoad) *
+                                               std::max(aggregate.steadiness, meter_.get_retry_weight()));
   batch_budget_ -= airtime;
   return {prediction, total_airtime_, is_unloaded_};
 }

@@ -18,7 +18,8 @@ class ChannelScheduler {
     NodeId receiver;
     // Its ack is overdue this long after its departure.
     Duration timeout{};
-    double reception_rate = 1;
+    // See LinkModel::get_steadiness().
+    double steadiness = 1;
   };
   // The airtime of one data frame.
   struct Reservation {

@@ -20,12 +20,13 @@ class LinkEstimator {
     beacons_ = {beacons_.received * decay + 1, beacons_.sent * decay + gap};
   }
 
-  // Frames that one ack resolves share a channel state, so together they count as one sample.
-  void add_data(MonotonicTime now, int received_count, int sent_count) {
+  // For the frames that one ack resolves. Those of one batch share a channel state, and count as one sample. A sample
+  // for each ack would count a whole fade once.
+  void add_data(MonotonicTime now, int received_count, int sent_count, int batch_count) {
     data_ = compute_decayed_data(now);
     data_time_ = now;
-    data_.received += static_cast<double>(received_count) / sent_count;
-    data_.sent += 1;
+    data_.received += static_cast<double>(batch_count) * received_count / sent_count;
+    data_.sent += batch_count;
   }
 
   // Beacons measure the reverse direction with short frames, so the estimate is shrunk toward a typical link.

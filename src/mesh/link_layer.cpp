@@ -12,6 +12,8 @@ constexpr Duration kMaxForwardingBacklog = 15ms;
 constexpr double kRepeatedViaFactor = 1.8;
 // Longer than most fades, and leaves time for several probes before the link goes down.
 constexpr Duration kLongSilence = 250ms;
+// A link with a lower LinkModel::get_steadiness() needs dense probes.
+constexpr double kMinSteadiness = 0.6;
 constexpr Duration kNeighborTimeout = 120s;
 // A radio with this access time contends for its channel, and sends each neighbor a copy of a broadcast.
 constexpr Duration kMinUnicastAccessTime = 50us;
@@ -349,8 +351,7 @@ void LinkLayer::send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<
     frame_grouper_.flush_frames(now, radio_, neighbor.id);
   LinkSender& sender = neighbor.sender;
   const bool needs_ack_copy = neighbor.last_probe_via && sender.needs_ack_copy(now, packets);
-  const ChannelScheduler::Aggregate aggregate{neighbor.id, sender.get_timeout(),
-                                              sender.get_estimate(now).reception_rate};
+  const ChannelScheduler::Aggregate aggregate{neighbor.id, sender.get_timeout(), sender.get_model().get_steadiness()};
   for (PacketPointer& packet : packets) {
     ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
     ++neighbor.sent_count;
@@ -408,9 +409,10 @@ void LinkLayer::finish_batch(MonotonicTime now) {
 // independently, so an answer that also returns through it settles that without duplicates.
 void LinkLayer::send_probe(MonotonicTime now, Neighbor& neighbor) {
   LinkSender& sender = neighbor.sender;
-  // A last hop has no equal, and any link should not go down for lack of probes.
+  // A last hop has no equal, no link should go down for lack of probes, and an unsteady one answers few of them.
   const bool is_long_silence = sender.get_silence(now) > kLongSilence;
-  const bool needs_link = neighbor.id.role == Role::kGateway || is_long_silence;
+  const bool needs_link = neighbor.id.role == Role::kGateway || is_long_silence ||
+                          (sender.get_in_flight_count() > 0 && sender.get_model().get_steadiness() < kMinSteadiness);
   if (needs_link && !node_state_.is_short_of_cpu_time()) sender.await_link();
   ProbeFrame probe{sender.make_probe_request(), position_};
   // On any other link, an answer does not matter once every packet has been resent.

@@ -68,17 +68,29 @@ class LinkModel {
   // It is low where both directions fade together.
   [[nodiscard]] double get_ack_loss_share() const { return ack_loss_share_; }
 
+  // 1 in dry weather. It falls steeply with the reception rate, as fades become the usual state of the link.
+  [[nodiscard]] double get_steadiness() const { return steadiness_; }
+  // See LinkEstimator::add_data().
+  void add_data(MonotonicTime now, int received_count, int sent_count, int batch_count) {
+    reception_.add_data(now, received_count, sent_count, batch_count);
+    const double share = std::min(1.0, reception_.get_reception_rate(now) / kTypicalReceptionRate);
+    steadiness_ = std::max(kMinSteadiness, share * share * share * share);
+  }
+
   [[nodiscard]] LinkEstimator& get_reception() { return reception_; }
   [[nodiscard]] const LinkEstimator& get_reception() const { return reception_; }
 
  private:
   static constexpr Duration kMaxExcessAckTime = 10ms;
+  static constexpr double kTypicalReceptionRate = 0.8;
+  static constexpr double kMinSteadiness = 0.2;
   static constexpr double kTypicalAckLossShare = 0.3;
   static constexpr int kAckLossSampleCount = 8;
 
   Airtime frame_airtime_ = kDefaultFrameAirtime;
   MonotonicTime report_time_ = kDistantPast;
   double ack_loss_share_ = kTypicalAckLossShare;
+  double steadiness_ = 1;
   RoundTripEstimator round_trip_;
   BaseDelayFilter base_delay_;
   BaseDelayFilter min_round_trip_;

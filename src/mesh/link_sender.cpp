@@ -12,7 +12,6 @@ constexpr int kDelayedTimeoutCount = 1;
 constexpr int kRelaxedTimeoutCount = 2;
 constexpr int kCongestedTimeoutCount = 3;
 constexpr int kMaxTimeoutCount = 12;
-constexpr double kMinReceptionRate = 0.5;
 // An essential packet that needs more transmissions is on links that also lose most probes, so it waits for none.
 constexpr int kMaxProbedTransmissions = 2;
 // Where a higher share of the missing acks had been lost themselves, a timeout says little.
@@ -34,8 +33,10 @@ constexpr double kMinCostWeight = 0.5;
 // A longer timeout comes from jitter or a queue, which repeats would only lengthen.
 constexpr Duration kMaxRepeatTimeout = 20ms;
 // The interval of the probes that packets wait for, as a share of the timeout, and their greatest share of the airtime.
-constexpr double kAwaitedProbeGain = 0.4;
+constexpr double kAwaitedProbeGain = 0.3;
 constexpr int kInverseProbeShare = 20;
+// Once no packet depends on the answer, probes are this many timeouts apart.
+constexpr int kIdleProbeTimeoutCount = 3;
 constexpr std::size_t kProbeBytes = 32;
 // While the radio is stalled, the interval is at least this fraction of the stall.
 constexpr int kInverseStallBackoff = 2;
@@ -119,8 +120,10 @@ void LinkSender::record_probe(MonotonicTime now, MonotonicTime departure_time) {
   // The answer may return through a common neighbor, which takes one more hop.
   const Duration timeout = std::min(get_timeout() + model_.get_min_round_trip() / 2, kMaxTimeout / 2);
   const Duration stall_interval = channel_->get_stall_duration(now) / kInverseStallBackoff;
-  loss_detector_.record_probe(departure_time, timeout,
-                              std::max(std::min(compute_min_probe_interval(), timeout), stall_interval));
+  loss_detector_.record_probe(
+      departure_time,
+      get_in_flight_count() == 0 ? std::min(kIdleProbeTimeoutCount * timeout, kMaxTimeout / 2) : timeout,
+      std::max(std::min(compute_min_probe_interval(), timeout), stall_interval));
 }
 
 void LinkSender::await_link() {
@@ -178,11 +181,14 @@ Airtime LinkSender::resolve_frames(MonotonicTime now, const AckFrame& ack, std::
   const MonotonicTime newest_send_time = frame_count > 0 ? frames_[frame_count - 1].get_send_time() : kNever;
   Airtime lost_airtime{};
   int received_count = 0;
+  int batch_count = 0;
+  MonotonicTime send_time = kNever;
   std::size_t received_bytes = 0;
   std::size_t lost_bytes = 0;
   for (std::size_t bit = frame_count; bit-- > 0; frames_.pop_front()) {
     SentFrame& frame = frames_.front();
     abandoned_count_ -= frame.is_abandoned ? 1 : 0;
+    batch_count += std::exchange(send_time, frame.get_send_time()) != frame.get_send_time() ? 1 : 0;
     const bool is_received = bit < ack.range.span && ack.received[bit];
     const std::size_t size_bytes = frame.packet->payload.size();
     (is_received ? received_bytes : lost_bytes) += size_bytes;
@@ -202,7 +208,7 @@ Airtime LinkSender::resolve_frames(MonotonicTime now, const AckFrame& ack, std::
     }
   }
   if (lost_bytes > 0) channel_->get_meter().record_loss(model_.compute_airtime(lost_bytes));
-  if (frame_count > 0) model_.get_reception().add_data(now, received_count, static_cast<int>(frame_count));
+  if (frame_count > 0) model_.add_data(now, received_count, static_cast<int>(frame_count), batch_count);
   health_.record_ack(now, ack.is_indirect, received_bytes, lost_bytes);
   return lost_airtime;
 }
@@ -236,15 +242,16 @@ void LinkSender::handle_timeout(MonotonicTime now) {
 // Load only raises the count.
 int LinkSender::compute_required_timeout_count(MonotonicTime now, const SentFrame& frame) const {
   if (!are_frames_cheap()) return kCongestedTimeoutCount;
-  // The lossier the link, the less an unanswered probe shows.
-  if (!has_spare_capacity())
-    return static_cast<int>(kCongestedTimeoutCount /
-                            std::max(model_.get_estimate(now).reception_rate, kMinReceptionRate));
   const Packet& packet = *frame.packet;
-  if (frame.is_sole_link || (packet.is_essential() && packet.transmission_count > kMaxProbedTransmissions)) return 0;
-  // On a half-duplex radio, acks wait behind other neighbors' frames, and a duplicate takes twice its airtime.
-  const int half_duplex_count = channel_->get_meter().get_reception_weight() < kMinCostWeight ? 0 : 1;
-  return (is_delayed(now, packet) ? kDelayedTimeoutCount : kRelaxedTimeoutCount) + half_duplex_count;
+  int count = kCongestedTimeoutCount;
+  if (has_spare_capacity()) {
+    if (frame.is_sole_link || (packet.is_essential() && packet.transmission_count > kMaxProbedTransmissions)) return 0;
+    count = is_delayed(now, packet) ? kDelayedTimeoutCount : kRelaxedTimeoutCount;
+    // On a half-duplex radio, acks wait behind other neighbors' frames, and a duplicate takes twice its airtime.
+    if (channel_->get_meter().get_reception_weight() >= kMinCostWeight) ++count;
+  }
+  // An unsteady link loses most answers to probes as well.
+  return static_cast<int>(std::min<double>(count / model_.get_steadiness(), kMaxTimeoutCount));
 }
 
 // A timeout does not say whether the frame or its ack was lost, and a needless resend takes airtime all the way to the

@@ -344,7 +344,7 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet) {
         (candidate.is_nearer || (header.detour_count < kMaxDetourCount && neighbor.id != packet.previous_hop))) {
       double cost = is_greedy_ ? 0 : compute_link_cost(now, neighbor);
       if (!candidate.is_feasible) cost += kRepeatedBypassCost * header.detour_count;
-      if (neighbor.sender.is_silent()) cost += kSilentCost;
+      if (neighbor.sender.is_silent()) cost += kSilentCost * neighbor.sender.get_model().get_steadiness();
       // The only way on may lead back through the node that sent this packet on a detour.
       if (neighbor.id == packet.previous_hop) cost += 2 * kSidewaysCost;
       const double weight = candidate.weight * std::exp(-cost);

@@ -49,7 +49,7 @@ TEST_F(ChannelSchedulerTest, AWaitBehindItsOwnFramesShrinksTheWindow) {
   EXPECT_LE(fill_window(), 5);
 }
 
-TEST_F(ChannelSchedulerTest, ALossyLinkMaySendMoreWithoutAnAck) { EXPECT_GT(fill_window(0.5), 300); }
+TEST_F(ChannelSchedulerTest, ALossyLinkMaySendMoreWithoutAnAck) { EXPECT_GT(fill_window(0.2), 300); }
 
 TEST_F(ChannelSchedulerTest, TrialsBackOffWhileTwoLinksAreSilent) {
   send_frames(1ms, {kFirst, kTimeout}, /*is_link_silent=*/false);
