@@ -156,6 +156,12 @@ bool Forwarder::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
   const Router::NextHop hop = router_.draw_next_hop(now, *scheduler_.peek(gateway));
   if (!hop.neighbor) return false;
   Neighbor& neighbor = *hop.neighbor;
+  // Video would queue for a link that never carries it, and viewers would be told of congestion.
+  if (neighbor.sender.get_health().has_size_limit() && scheduler_.peek(gateway)->header.kind <= PacketKind::kBackfill) {
+    scheduler_.pop(gateway);
+    ++counters_.dropped_no_route;
+    return true;
+  }
   ChannelScheduler& channel = *neighbor.channel;
   neighbor.sender.await_link();
   if (!neighbor.can_send(now)) {

@@ -35,9 +35,9 @@ class LinkHealth {
     ++failed_test_count_;
     return true;
   }
-  // Call after a failed test. True once, when the link has lost data and every test since, and yet has stayed up.
-  [[nodiscard]] bool is_size_limit_proven() const {
-    return failed_test_count_ == kMinFailedTestCount && loss_run_.ack_count == kMinRunAckCount;
+  // The link has lost data and every probe of the last tests, and yet has stayed up.
+  [[nodiscard]] bool has_size_limit() const {
+    return failed_test_count_ >= kMinFailedTestCount && loss_run_.ack_count == kMinRunAckCount;
   }
   // `answer_time` is when the ack would arrive without any queue or jitter.
   void record_test_probe(std::uint64_t link_time, MonotonicTime answer_time) {
@@ -51,7 +51,7 @@ class LinkHealth {
     if (probe == probe_link_times_.end()) return;
     probe_link_times_.erase(probe_link_times_.begin(), probe + 1);
     test_time_ = now;
-    unanswered_count_ = 0;
+    unanswered_count_ = failed_test_count_ = 0;
     if (++answered_count_ == kRequiredAnswerCount) *this = {};
   }
 

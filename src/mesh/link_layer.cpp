@@ -438,8 +438,9 @@ void LinkLayer::send_train(MonotonicTime now, const Neighbor& neighbor) {
 void LinkLayer::continue_test(MonotonicTime now, Neighbor& neighbor) {
   LinkSender& sender = neighbor.sender;
   // Short probes take the link down if the neighbor is gone, which ends the tests.
+  const bool had_size_limit = sender.get_health().has_size_limit();
   if (sender.get_health().end_failed_test(now)) {
-    if (sender.get_health().is_size_limit_proven() && log_warning_) {
+    if (!had_size_limit && sender.get_health().has_size_limit() && log_warning_) {
       log_warning_("the link to " + to_string(neighbor.id) +
                    " carries short frames but loses long frames; check that its radios and hosts have an MTU of 1500");
     }

@@ -24,7 +24,7 @@ class ChannelSchedulerTest : public testing::Test {
     }
     return frame_count;
   }
-  int fill_window(double reception_rate = 1) { return send_frames(1s, {kFirst, kTimeout, reception_rate}, true); }
+  int fill_window(double steadiness = 1) { return send_frames(1s, {kFirst, kTimeout, steadiness}, true); }
 
   MonotonicTime now{100s};
   ChannelScheduler channel{0, std::nullopt};

@@ -186,6 +186,21 @@ TEST_F(RouteRecoveryTest, ALinkThatLosesLongFramesIsLoggedOnceAndADeadOneIsNot) 
   EXPECT_TRUE(warnings[0].starts_with("the link to gateway:0 carries short frames but loses long")) << warnings[0];
 }
 
+TEST_F(RouteRecoveryTest, VideoDoesNotQueueForALinkThatLosesLongFrames) {
+  add_node(kGateway, {});
+  add_camera(kCamera, kGateway);
+  stream_video(2s);
+  is_frame_lost = [](NodeId /*sender*/, NodeId /*receiver*/, const Bytes& frame) { return frame.size() > 300; };
+  stream_video(12s);
+  EXPECT_EQ(get_mesh_node(kCamera).get_price(), 0ms);
+  EXPECT_GT(get_metric(kCamera, "frames_dropped_no_route_total"), 0);
+
+  is_frame_lost = nullptr;
+  stations.at(kGateway).deliveries.clear();
+  stream_video(3s);
+  EXPECT_FALSE(list_deliveries(PacketKind::kVideo).empty());
+}
+
 TEST_F(RouteRecoveryTest, FeedbackPassesALinkThatWorksOnlyTowardTheGateway) {
   // Relay 3 is the common neighbor of relays 1 and 2. By position, relay 0 seems to be a better one.
   const std::array<Position, 4> relay_positions{{{0, 2700}, {0, 3000}, {0, 4200}, {2700, 3600}}};
