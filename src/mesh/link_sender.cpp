@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kMaxSparePrice = 15ms;
 constexpr Duration kMaxSpareCpuDelay = 7ms;
 constexpr Duration kMaxCheapFrameAirtime = 4ms;
-// A packet is resent after this many timeouts that show its loss, and after the last count even without budget.
+// A packet is resent after this many timeouts that show its loss.
 constexpr int kDelayedTimeoutCount = 1;
 constexpr int kRelaxedTimeoutCount = 2;
 constexpr int kCongestedTimeoutCount = 3;
@@ -195,17 +195,12 @@ Airtime LinkSender::resolve_frames(MonotonicTime now, const AckFrame& ack, std::
     detect_overflow(now, frame, is_received);
     if (is_received) {
       frame.packet->is_acked = true;
-      node_.resend_budget.record_delivery();
       ++received_count;
       node_.spurious_resend_count += frame.is_abandoned ? 1 : 0;
       continue;
     }
     if (frame.get_send_time() == newest_send_time) lost_airtime += model_.compute_airtime(size_bytes);
-    if (frame.is_abandoned) {
-      node_.resend_budget.refund_token();
-    } else {
-      node_.retries.push_back(std::move(frame.packet));
-    }
+    if (!frame.is_abandoned) node_.retries.push_back(std::move(frame.packet));
   }
   if (lost_bytes > 0) channel_->get_meter().record_loss(model_.compute_airtime(lost_bytes));
   if (frame_count > 0) model_.add_data(now, received_count, static_cast<int>(frame_count), batch_count);
@@ -256,7 +251,7 @@ int LinkSender::compute_required_timeout_count(MonotonicTime now, const SentFram
 
 // A timeout does not say whether the frame or its ack was lost, and a needless resend takes airtime all the way to the
 // gateway. An unanswered probe does show a fade toward the neighbor, since its answer returns on two paths.
-bool LinkSender::should_resend(MonotonicTime now, const SentFrame& frame, Duration timeout) {
+bool LinkSender::should_resend(MonotonicTime now, const SentFrame& frame, Duration timeout) const {
   const Packet& packet = *frame.packet;
   // Repeated with each probe, the packet crosses as soon as the fade ends.
   if (frame.is_sole_link && packet.is_urgent() && has_spare_capacity() && tolerates_fades() &&
@@ -265,8 +260,7 @@ bool LinkSender::should_resend(MonotonicTime now, const SentFrame& frame, Durati
   const auto timeout_count = static_cast<int>(
       std::min<std::int64_t>((now - frame.get_departure_time()) / timeout, loss_detector_.get_probe_count() + 1));
   if (timeout_count == 0) return false;
-  return timeout_count - (frame.is_timeout_conclusive ? 0 : 1) >= compute_required_timeout_count(now, frame) &&
-         (timeout_count >= kMaxTimeoutCount || node_.resend_budget.take_token(packet.is_essential()));
+  return timeout_count - (frame.is_timeout_conclusive ? 0 : 1) >= compute_required_timeout_count(now, frame);
 }
 
 void LinkSender::abandon_frame(SentFrame& frame) {

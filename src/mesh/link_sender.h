@@ -9,7 +9,6 @@
 #include "mesh/link_model.h"
 #include "mesh/loss_detector.h"
 #include "mesh/packet.h"
-#include "mesh/resend_budget.h"
 
 namespace ridgeline {
 
@@ -31,7 +30,6 @@ class LinkSender {
     // Those of the node's route.
     Duration price{};
     Duration cpu_delay{};
-    ResendBudget resend_budget;
     // Packets that were lost or timed out, to be queued again.
     std::vector<PacketPointer> retries;
     std::uint64_t speculative_resend_count = 0;
@@ -126,7 +124,7 @@ class LinkSender {
   [[nodiscard]] MonotonicTime compute_ack_deadline() const;
   [[nodiscard]] Duration compute_min_probe_interval() const;
   [[nodiscard]] int compute_required_timeout_count(MonotonicTime now, const SentFrame& frame) const;
-  bool should_resend(MonotonicTime now, const SentFrame& frame, Duration timeout);
+  [[nodiscard]] bool should_resend(MonotonicTime now, const SentFrame& frame, Duration timeout) const;
   void abandon_frame(SentFrame& frame);
 
   ChannelScheduler* channel_;

@@ -24,12 +24,6 @@ class ResendTest : public testing::Test {
     return is_resent;
   }
 
-  int count_resends(Priority priority, bool has_arrived, int packet_count) {
-    int resend_count = 0;
-    while (packet_count-- > 0) resend_count += time_out_packet(priority, 1, has_arrived) ? 1 : 0;
-    return resend_count;
-  }
-
   MonotonicTime now{1h};
   ChannelScheduler channel{0, std::nullopt};
   LinkSender::NodeState node;
@@ -38,15 +32,15 @@ class ResendTest : public testing::Test {
   LinkSender sender{channel, node};
 };
 
-TEST_F(ResendTest, OnlyNeedlessResendsUseTheBudget) {
-  EXPECT_EQ(count_resends(Priority::kWatched, /*has_arrived=*/false, 1000), 1000);
-  EXPECT_LT(count_resends(Priority::kWatched, /*has_arrived=*/true, 1000), 600);
+TEST_F(ResendTest, DelayedWatchedVideoIsResentAtAConclusiveTimeoutUnlessItsRouteHasAQueue) {
+  EXPECT_TRUE(time_out_packet(Priority::kWatched, 1, /*has_arrived=*/false));
+  node.price = 20ms;
+  EXPECT_FALSE(time_out_packet(Priority::kWatched, 1, /*has_arrived=*/false));
 }
 
-TEST_F(ResendTest, MainVideoLeavesABoundedBudgetToEssentialPackets) {
-  count_resends(Priority::kWatched, /*has_arrived=*/true, 1000);
-  EXPECT_EQ(count_resends(Priority::kEssential, /*has_arrived=*/true, 50), 50);
-  EXPECT_LT(count_resends(Priority::kEssential, /*has_arrived=*/true, 1000), 500);
+TEST_F(ResendTest, NoPacketIsResentEarlyWhileCpuTimeIsShort) {
+  node.cpu_delay = 20ms;
+  EXPECT_FALSE(time_out_packet(Priority::kEssential, 3, /*has_arrived=*/false));
 }
 
 TEST_F(ResendTest, AnEssentialPacketThatKeepsFailingWaitsForNoProbe) {
