@@ -22,7 +22,7 @@ class LinkEstimator {
 
   // For the frames that one ack resolves. Those of one batch share a channel state, and count as one sample. A sample
   // for each ack would count a whole fade once.
-  void add_data(MonotonicTime now, int received_count, int sent_count, int batch_count) {
+  void add_data(MonotonicTime now, int received_count, int sent_count, int batch_count = 1) {
     data_ = compute_decayed_data(now);
     data_time_ = now;
     data_.received += static_cast<double>(batch_count) * received_count / sent_count;

@@ -72,6 +72,17 @@ TEST(ChannelMeterTest, CountsRetriesIfLostFramesDelayLaterOnes) {
   EXPECT_GT(meter.get_retry_weight(), 0.9);
 }
 
+// Good and bad periods take turns, and only the ack after a fade reports its nine batches.
+TEST(LinkModelTest, AFadeCountsWithAllOfItsBatches) {
+  LinkModel model;
+  for (int count = 1; count <= 1000; ++count) {
+    const int batch_count = count % 10 == 0 ? 10 : 1;
+    model.add_data(kNow + count * 1ms, 4, 4 * batch_count, batch_count);
+  }
+  EXPECT_NEAR(model.get_estimate(kNow + 1s).reception_rate, 10.0 / 19, 0.02);
+  EXPECT_LT(model.get_steadiness(), 0.25);
+}
+
 TEST(LinkModelTest, MeasuresALinkWithoutDataAndFollowsItsRate) {
   constexpr NodeId kRelay = TestMesh::get_relay_id(0);
   constexpr NodeId kIdleRelay = TestMesh::get_relay_id(1);

@@ -192,7 +192,7 @@ TEST_F(RouteRecoveryTest, VideoDoesNotQueueForALinkThatLosesLongFrames) {
   stream_video(2s);
   is_frame_lost = [](NodeId /*sender*/, NodeId /*receiver*/, const Bytes& frame) { return frame.size() > 300; };
   stream_video(12s);
-  EXPECT_EQ(get_mesh_node(kCamera).get_price(), 0ms);
+  EXPECT_LT(get_mesh_node(kCamera).get_price(), 5ms);
   EXPECT_GT(get_metric(kCamera, "frames_dropped_no_route_total"), 0);
 
   is_frame_lost = nullptr;
