@@ -63,8 +63,10 @@ void LinkSurveyor::record_measurement(MonotonicTime now, Neighbor& neighbor, Air
   const Airtime previous_airtime = std::exchange(neighbor.incoming_airtime, frame_airtime);
   if (previous_airtime == 0ns) return;
   detect_rate_change(now, previous_airtime, frame_airtime);
-  // Links are nearly symmetric, and this node's own acks would show the change only behind a long queue.
-  if (!is_abrupt_slowdown(previous_airtime, frame_airtime)) return;
+  // Links are nearly symmetric, and this node's own acks would show the change only behind a long queue. After
+  // jitter has bunched frames, the true airtime looks like a slowdown, but the outgoing link already has it.
+  if (!is_abrupt_slowdown(std::max(previous_airtime, neighbor.sender.get_model().get_frame_airtime()), frame_airtime))
+    return;
   neighbor.channel->set_frame_airtime(frame_airtime);
   assume_slowdown(*neighbor.channel, neighbors);
 }
