@@ -350,7 +350,9 @@ void LinkLayer::send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<
   if (!is_outbound(packets.front()->header.kind) && std::exchange(is_grouping_, false))
     frame_grouper_.flush_frames(now, radio_, neighbor.id);
   LinkSender& sender = neighbor.sender;
-  const bool needs_ack_copy = neighbor.last_probe_via && sender.needs_ack_copy(now, packets);
+  // Where frames wait for the CPU, the wake-ups of copies add more delay than the copies save.
+  const bool needs_ack_copy =
+      neighbor.last_probe_via && now - late_read_time_ >= kLateReadMemory && sender.needs_ack_copy(now, packets);
   const ChannelScheduler::Aggregate aggregate{neighbor.id, sender.get_timeout(), sender.get_model().get_steadiness()};
   for (PacketPointer& packet : packets) {
     ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
