@@ -35,8 +35,6 @@ constexpr Duration kMaxRepeatTimeout = 20ms;
 // The interval of the probes that packets wait for, as a share of the timeout, and their greatest share of the airtime.
 constexpr double kAwaitedProbeGain = 0.3;
 constexpr int kInverseProbeShare = 20;
-// Once no packet depends on the answer, probes are this many timeouts apart.
-constexpr int kIdleProbeTimeoutCount = 3;
 constexpr std::size_t kProbeBytes = 32;
 // While the radio is stalled, the interval is at least this fraction of the stall.
 constexpr int kInverseStallBackoff = 2;
@@ -120,10 +118,8 @@ void LinkSender::record_probe(MonotonicTime now, MonotonicTime departure_time) {
   // The answer may return through a common neighbor, which takes one more hop.
   const Duration timeout = std::min(get_timeout() + model_.get_min_round_trip() / 2, kMaxTimeout / 2);
   const Duration stall_interval = channel_->get_stall_duration(now) / kInverseStallBackoff;
-  loss_detector_.record_probe(
-      departure_time,
-      get_in_flight_count() == 0 ? std::min(kIdleProbeTimeoutCount * timeout, kMaxTimeout / 2) : timeout,
-      std::max(std::min(compute_min_probe_interval(), timeout), stall_interval));
+  loss_detector_.record_probe(departure_time, timeout,
+                              std::max(std::min(compute_min_probe_interval(), timeout), stall_interval));
 }
 
 void LinkSender::await_link() {
