@@ -38,7 +38,7 @@ constexpr int kInverseReserveDecay = 100;
 // share of the channel the radio gets. When a radio slows, the acks that would show it are late too, and only the
 // window bounds its queue.
 constexpr Duration kWindowExcess = 15ms;
-constexpr int kWindowExcessFrameCount = 11;
+constexpr int kWindowExcessFrameCount = 8;
 // The node's acks wait in the same queue, and their links would fall silent behind more.
 constexpr Duration kMaxWindowExcess = 90ms;
 constexpr int kWindowSampleCount = 4;
