@@ -279,6 +279,8 @@ class FleetTest(unittest.TestCase):
         for path in paths.values():
             run_command("strip", "-o", path, BINARY_DIRECTORY / path.name)
         programs = {role: path.read_bytes() for role, path in paths.items()}
+        if b"__asan_init" in programs["relay"]:
+            self.skipTest("with sanitizers, the programs take 120 MB, and minutes to cross the chain")
 
         def assert_programs_run():
             fleet.wait_until_live("C1")
