@@ -1084,6 +1084,7 @@ paths:
                         up: {type: boolean, nullable: true}
                         version: {type: string, nullable: true}
                         battery_percent: {type: integer, nullable: true}
+                        battery_hours_left: {type: integer, nullable: true, description: Null if unknown or over 30 days.}
                         temperature_c: {type: integer, nullable: true}
                         mesh_key_id: {type: string, nullable: true, description: A short hash of the mesh key.}
                         accepted_mesh_key_id: {type: string, nullable: true, description: Set during a rotation.}

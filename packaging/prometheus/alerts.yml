@@ -149,6 +149,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The battery of {{ or $labels.site_id $labels.node }} is at {{ $value | humanizePercentage }}."
+      - alert: RidgelineBatteryRunningOut
+        expr: min by (node, site_id) (ridgeline_node_battery_left_seconds) < 24 * 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The battery of {{ or $labels.site_id $labels.node }} runs out in {{ $value | humanizeDuration }}."
       - alert: RidgelineTemperatureHigh
         expr: max by (node, site_id) (ridgeline_node_temperature_celsius) > 80
         for: 5m

@@ -76,6 +76,11 @@ std::string format_value(const Json& value, std::string_view unit = "") {
 
 std::string format_version(const Json& node) { return format_value(node.at("version")); }
 
+std::string format_battery(const Json& node) {
+  const Json hours = node.value("battery_hours_left", Json());
+  return format_value(node.at("battery_percent"), "%") + (hours.is_null() ? "" : ", " + format_value(hours, " h"));
+}
+
 std::string format_mesh_keys(const Json& node) {
   const Json& accepted = node.at("accepted_mesh_key_id");
   return format_value(node.at("mesh_key_id")) + (accepted.is_null() ? "" : ", accepting " + format_value(accepted));
@@ -96,7 +101,7 @@ template <typename Compare>
 void print_extremes(std::string_view title, const Json& nodes, const char* field, std::string_view unit) {
   std::multimap<int, std::string, Compare> readings;
   for (const Json& node : nodes) {
-    const Json& value = node.at(field);
+    const Json value = node.value(field, Json());
     if (!value.is_null()) readings.emplace(value.get<int>(), get_site_id(node) + " " + format_value(value, unit));
   }
   std::vector<std::string> texts;
@@ -109,16 +114,16 @@ void print_nodes(const Json& nodes, bool lists_all) {
   print_groups("version", nodes, format_version);
   print_groups("mesh key", nodes, format_mesh_keys);
   print_extremes<std::less<>>("lowest batteries", nodes, "battery_percent", "%");
+  print_extremes<std::less<>>("first to run out", nodes, "battery_hours_left", " h");
   print_extremes<std::greater<>>("highest temperatures", nodes, "temperature_c", " C");
   if (!lists_all) return;
-  constexpr const char* kRowFormat = "{:<28}  {:<7}  {:<8}  {:>7}  {:>11}  {}\n";
+  constexpr const char* kRowFormat = "{:<28}  {:<7}  {:<8}  {:>11}  {:>11}  {}\n";
   fmt::print("\n");
   fmt::print(kRowFormat, "NODE", "STATE", "VERSION", "BATTERY", "TEMPERATURE", "MESH KEY");
   for (const Json& node : nodes) {
     const std::string_view state = node.at("up") == true ? "up" : "DOWN";
     fmt::print(kRowFormat, describe_node(node), node.at("up").is_null() ? "unknown" : state, format_version(node),
-               format_value(node.at("battery_percent"), "%"), format_value(node.at("temperature_c"), " C"),
-               format_mesh_keys(node));
+               format_battery(node), format_value(node.at("temperature_c"), " C"), format_mesh_keys(node));
   }
   fmt::print("\n");
 }

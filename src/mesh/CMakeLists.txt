@@ -1,1 +1,1 @@
-ridgeline_add_library(mesh ridgeline_wire)
+ridgeline_add_library(mesh ridgeline_wire ridgeline_power)

@@ -36,6 +36,8 @@ class MeshNode : public Node, private LinkLayer::Listener {
   // That delay, smoothed.
   [[nodiscard]] Duration get_price() const { return load_.get_price(); }
 
+  void set_battery_price(double price) { prices_.set_battery_price(price); }
+
   // For gateways; see CameraReceiver.
   void retract_gateway(GatewayId gateway);
   void set_isolation(Isolation isolation);

@@ -43,7 +43,7 @@ RadioPrices::Radio RadioPrices::get_radio(const Neighbor& neighbor) const {
 }
 
 double RadioPrices::compute_link_price(const Neighbor& neighbor) const {
-  return get_radio(neighbor).price + neighbor.advertisement.reception_price;
+  return get_radio(neighbor).price + battery_price_ + neighbor.advertisement.reception_price;
 }
 
 float RadioPrices::compute_reception_price(const Neighbor* sender) const {

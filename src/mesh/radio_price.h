@@ -12,6 +12,8 @@ class RadioPrices {
  public:
   // `queue_delay` is the node's smoothed wait, which also shows a shortage of CPU time and a channel that others use.
   void update_price(MonotonicTime now, const ChannelScheduler& channel, Duration queue_delay);
+  // It adds to the price of every radio's transmissions.
+  void set_battery_price(double price) { battery_price_ = price; }
 
   // Of both ends of the link.
   [[nodiscard]] double compute_link_price(const Neighbor& neighbor) const;
@@ -29,6 +31,7 @@ class RadioPrices {
   [[nodiscard]] Radio get_radio(const Neighbor& neighbor) const;
 
   boost::container::flat_map<RadioIndex, Radio> radios_;
+  double battery_price_ = 0;
 };
 
 }  // namespace ridgeline

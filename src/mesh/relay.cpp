@@ -1,6 +1,7 @@
 #include "mesh/relay.h"
 
 #include "mesh/mesh_node.h"
+#include "power/battery_price.h"
 #include "wire/telemetry.h"
 
 namespace ridgeline {
@@ -11,6 +12,7 @@ constexpr Duration kTelemetryInterval = 30s;
 // A link's failure and a bottleneck are reported early, so that dispatchers see where a camera's video stops.
 constexpr Duration kMinTelemetryInterval = 5s;
 constexpr Duration kBottleneckPrice = 50ms;
+constexpr Duration kBatteryPriceInterval = 100ms;
 constexpr std::size_t kMaxReportedLinks = 4;
 
 class Relay final : public MeshNode {
@@ -32,6 +34,10 @@ class Relay final : public MeshNode {
       send_telemetry(now);
       last_report_ = {now, sum_busy_times(), get_links().get_total_bytes(), get_links().get_link_failure_count(),
                       std::exchange(peak_price_, 0us) > kBottleneckPrice};
+    }
+    if (now >= battery_price_time_) {
+      battery_price_time_ = now + kBatteryPriceInterval;
+      set_battery_price(compute_battery_price(get_node_info_().battery));
     }
     const MonotonicTime deadline = MeshNode::poll(now);
     peak_price_ = std::max(peak_price_, get_price());
@@ -93,6 +99,7 @@ class Relay final : public MeshNode {
   MonotonicTime boot_time_;
   Random random_;
   MonotonicTime telemetry_time_;
+  MonotonicTime battery_price_time_ = kDistantPast;
   Report last_report_;
   Duration peak_price_{};
 };

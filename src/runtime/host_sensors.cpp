@@ -4,6 +4,9 @@
 #include <cmath>
 #include <condition_variable>
 #include <fstream>
+#include <utility>
+
+#include "power/charge_reader.h"
 
 namespace ridgeline {
 namespace {
@@ -11,6 +14,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kReadingInterval{10};
+// A failed reading must not reset the relay's price or a pending alert.
+constexpr std::chrono::minutes kMaxBatteryAge{10};
 
 // Empty if the attribute is absent or its driver fails.
 template <typename Value>
@@ -41,14 +46,46 @@ SensorReading read_sensors(const fs::path& class_directory) {
   return reading;
 }
 
-SensorMonitor::SensorMonitor()
-    : thread_([this](const std::stop_token& stop_token) {
+SensorMonitor::SensorMonitor(fs::path battery_path, Logger log_message)
+    : battery_path_(std::move(battery_path)),
+      log_message_(std::move(log_message)),
+      thread_([this](const std::stop_token& stop_token) {
         std::mutex mutex;
         std::unique_lock lock(mutex);
         while (!stop_token.stop_requested()) {
-          reading_ = read_sensors();
+          update_readings();
           std::condition_variable_any().wait_for(lock, stop_token, kReadingInterval, [] { return false; });
         }
       }) {}
+
+void SensorMonitor::update_readings() {
+  const SensorReading reading = read_sensors();
+  std::optional<double> charge_ratio;
+  // A dangling link is an error, and not an absent file.
+  if (std::error_code absent_file; fs::exists(fs::symlink_status(battery_path_, absent_file))) {
+    try {
+      charge_ratio = read_charge_ratio(battery_path_);
+      last_error_.clear();
+    } catch (const std::runtime_error& error) {
+      if (std::exchange(last_error_, error.what()) != error.what())
+        log_message_("cannot read the battery: " + last_error_);
+    }
+  } else if (reading.battery_percent) {
+    charge_ratio = *reading.battery_percent / 100.0;
+  }
+  const auto time = std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+  const auto battery = charge_ratio ? std::optional(forecast_.add_reading(time, *charge_ratio)) : std::nullopt;
+  const std::scoped_lock lock(mutex_);
+  temperature_c_ = reading.temperature_c;
+  if (battery) battery_time_ = time;
+  if (battery || time - battery_time_ > kMaxBatteryAge) battery_ = battery;
+}
+
+NodeInfo SensorMonitor::add_readings(NodeInfo info) const {
+  const std::scoped_lock lock(mutex_);
+  info.battery = battery_;
+  info.temperature_c = temperature_c_;
+  return info;
+}
 
 }  // namespace ridgeline

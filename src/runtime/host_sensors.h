@@ -1,13 +1,16 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
+#include <functional>
+#include <mutex>
 #include <optional>
 #include <thread>
 
+#include "power/battery_forecast.h"
+
 namespace ridgeline {
 
-struct alignas(4) SensorReading {
+struct SensorReading {
   // Of the emptiest battery that powers the host.
   std::optional<std::int8_t> battery_percent;
   // Of the hottest thermal zone.
@@ -19,12 +22,27 @@ SensorReading read_sensors(const std::filesystem::path& class_directory = "/sys/
 // Reads the sensors on its own thread, because a driver may block on a slow bus.
 class SensorMonitor {
  public:
-  SensorMonitor();
+  using Logger = std::function<void(std::string_view message)>;
 
-  [[nodiscard]] SensorReading get_reading() const { return reading_; }
+  // If `battery_path` exists, it replaces the kernel's batteries; see read_charge_ratio(). It is no key of node.toml,
+  // because a gateway that could name a command would not need a signed release. `log_message` must be thread-safe.
+  SensorMonitor(std::filesystem::path battery_path, Logger log_message);
+
+  // Replaces the battery and the temperature of `info`.
+  [[nodiscard]] NodeInfo add_readings(NodeInfo info) const;
 
  private:
-  std::atomic<SensorReading> reading_;
+  void update_readings();
+
+  std::filesystem::path battery_path_;
+  Logger log_message_;
+  std::string last_error_;
+  BatteryForecast forecast_;
+  Duration battery_time_{};
+  // Guards the two readings.
+  mutable std::mutex mutex_;
+  std::optional<BatteryInfo> battery_;
+  std::optional<std::int8_t> temperature_c_;
   std::jthread thread_;
 };
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxLinkCount = 16;
 constexpr std::int8_t kNoSensor = -128;
+constexpr std::uint16_t kNoForecast = 0xFFFF;
 
 void write_fraction(ByteWriter& writer, double value) {
   writer.write(std::lround(std::clamp(value, 0.0, 1.0) * 255), 1);
@@ -22,11 +23,19 @@ std::optional<std::int8_t> read_sensor(ByteReader& reader) {
   return value == kNoSensor ? std::nullopt : std::optional(value);
 }
 
+std::optional<BatteryInfo> read_battery(ByteReader& reader) {
+  const std::optional<std::int8_t> percent = read_sensor(reader);
+  if (!percent) return std::nullopt;
+  const auto minutes_left = reader.read<std::uint16_t>();
+  return BatteryInfo{*percent, minutes_left == kNoForecast ? std::nullopt : std::optional(minutes_left)};
+}
+
 }  // namespace
 
 void write_node_info(ByteWriter& writer, const NodeInfo& info) {
   for (const std::uint8_t number : {info.version.major, info.version.minor, info.version.patch}) writer.write(number);
-  writer.write(info.battery_percent.value_or(kNoSensor));
+  writer.write(info.battery ? info.battery->percent : kNoSensor);
+  if (info.battery) writer.write(info.battery->minutes_left.value_or(kNoForecast));
   writer.write(info.temperature_c.value_or(kNoSensor));
   writer.write(info.mesh_key_id);
   writer.write(info.accepted_mesh_key_id);
@@ -34,7 +43,7 @@ void write_node_info(ByteWriter& writer, const NodeInfo& info) {
 
 NodeInfo read_node_info(ByteReader& reader) {
   return {.version = {reader.read<std::uint8_t>(), reader.read<std::uint8_t>(), reader.read<std::uint8_t>()},
-          .battery_percent = read_sensor(reader),
+          .battery = read_battery(reader),
           .temperature_c = read_sensor(reader),
           .mesh_key_id = reader.read<std::uint16_t>(),
           .accepted_mesh_key_id = reader.read<std::uint16_t>()};

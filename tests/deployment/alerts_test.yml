@@ -363,6 +363,7 @@ tests:
     interval: 5m
     input_series:
       - {series: 'ridgeline_node_battery_ratio{node="relay:8", site_id="R9"}', values: 0.2 0.19x3}
+      - {series: 'ridgeline_node_battery_left_seconds{node="relay:8", site_id="R9"}', values: 86400 72000x9}
       - {series: 'ridgeline_node_temperature_celsius{node="relay:8", site_id="R9"}', values: 80 81x3}
       - {series: 'ridgeline_node_info{node="relay:8", version="0.5.0", accepted_mesh_key_id="3fa1"}', values: 1x300}
       - {series: 'ridgeline_node_info{node="relay:9", version="0.5.1"}', values: 1x300}
@@ -374,6 +375,13 @@ tests:
           - exp_labels: {severity: warning, node: "relay:8", site_id: R9}
             exp_annotations:
               summary: "The battery of R9 is at 19%."
+      - {eval_time: 34m, alertname: RidgelineBatteryRunningOut, exp_alerts: []}
+      - eval_time: 36m
+        alertname: RidgelineBatteryRunningOut
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "relay:8", site_id: R9}
+            exp_annotations:
+              summary: "The battery of R9 runs out in 20h 0m 0s."
       - {eval_time: 9m, alertname: RidgelineTemperatureHigh, exp_alerts: []}
       - eval_time: 11m
         alertname: RidgelineTemperatureHigh

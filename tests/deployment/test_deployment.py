@@ -225,6 +225,17 @@ class DeploymentTest(unittest.TestCase):
         self.assertRegex(status, rf"R1 \(relay:0\) +up +{version} +64% +41 C +[0-9a-f]{{4}}\n")
         self.assertIn("lowest batteries: G1 64%", status)
 
+    def test_a_relay_reports_the_charge_that_a_command_prints(self) -> None:
+        installation = self.installation
+        path = installation.directory / "hosts/R2/battery"
+        path.write_text("#!/bin/sh\necho 87.2\n")
+        path.chmod(0o700)
+        self.addCleanup(path.unlink)
+        installation.stop_process("R2")
+        installation.start_node("R2")
+        wait_until(lambda: installation.get_node("R2")["battery_percent"] == 87, "R2 reports the command's charge")
+        self.assertIsNone(installation.get_node("R2")["battery_hours_left"])
+
     def test_no_network_carries_video_in_the_clear(self):
         video = self.installation.video_path.read_bytes()
         marker = video[video.index(b"mdat") + 2000:][:16]

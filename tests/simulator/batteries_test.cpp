@@ -56,5 +56,13 @@ TEST(SimulatedBatteriesTest, EmptyRelaysAreDownUntilTheSunRechargesThem) {
   EXPECT_THAT(hours_by_undo[1], AllOf(SizeIs(80), Each(DoubleNear(15, 1))));
 }
 
+TEST(SimulatedBatteriesTest, RoutesSpareTheRelaysThatWouldRunOut) {
+  // Transmitting is costly here, so that the few cameras can empty the relays of their shortest routes.
+  const ScenarioRun run(std::string(kSmallValley) + "[power]\nsolar_wh_per_day = 110\ntransmit_w = 330\n",
+                        {"duration_s=21", "power.time_scale=14400"});
+  EXPECT_EQ(run.get_figure("/empty_battery_count"), 0);
+  EXPECT_GT(run.get_figure("/viewable_ratio"), 0.99);
+}
+
 }  // namespace
 }  // namespace ridgeline

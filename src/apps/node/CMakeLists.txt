@@ -16,7 +16,7 @@ else()
   # A static relay takes a fifth less CPU and 40% less memory; see journal/runtime.md. The archives are named as files,
   # so that their shared dependencies stay off the link line.
   set(relay_libraries node_process config testbed_node testbed_model testbed_history archive media management mesh wire
-                      runtime core)
+                      runtime power core)
   list(TRANSFORM relay_libraries PREPEND ridgeline_)
   list(TRANSFORM relay_libraries REPLACE ".+" "$<TARGET_FILE:\\0>" OUTPUT_VARIABLE relay_archives)
   ridgeline_add_node_program(relay -static ${relay_archives} ${SODIUM_STATIC_LDFLAGS} ${XXHASH_STATIC_LDFLAGS})

@@ -88,7 +88,8 @@ NodeProcess::NodeProcess(std::filesystem::path config_path, const NodeConfigText
   }
   info_.version = {RIDGELINE_VERSION_NUMBERS};
   store_key_ids(config_.mesh.get_keys());
-  if (!testbed_slot) sensors_.emplace();
+  if (testbed_slot) return;
+  sensors_.emplace(config_path_.parent_path() / "battery", [this](std::string_view message) { log_message(message); });
 }
 
 void NodeProcess::start_agent(const NodeConfigText& installed_text) {
@@ -179,13 +180,7 @@ void NodeProcess::store_key_ids(const MeshKeys& keys) {
   info_.accepted_mesh_key_id = keys.accepted_key ? compute_mesh_key_id(*keys.accepted_key) : 0;
 }
 
-NodeInfo NodeProcess::get_node_info() const {
-  const SensorReading reading = sensors_ ? sensors_->get_reading() : SensorReading{};
-  NodeInfo info = info_;
-  info.battery_percent = reading.battery_percent;
-  info.temperature_c = reading.temperature_c;
-  return info;
-}
+NodeInfo NodeProcess::get_node_info() const { return sensors_ ? sensors_->add_readings(info_) : info_; }
 
 NodeContext NodeProcess::make_context() const {
   NodeContext context = platform_->make_context(config_.id);

@@ -89,11 +89,11 @@ class NodeProcess final : private ManagedNode, private FilesHost {
   std::optional<UdpTransport> transport_;
   std::unique_ptr<UdpRadioDevice> radio_;
   NodeInfo info_;
-  // Empty in the test bed, whose host's sensors are not the node's.
-  std::optional<SensorMonitor> sensors_;
   Invocation invocation_;
   bool is_in_testbed_;
   std::unique_ptr<RecentLog> recent_log_;
+  // Empty in the test bed, whose host's sensors are not the node's.
+  std::optional<SensorMonitor> sensors_;
   // Empty without a management key.
   std::optional<ChannelServer> channel_server_;
   std::unique_ptr<IpCamera> ip_camera_;

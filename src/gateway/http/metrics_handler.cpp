@@ -149,9 +149,11 @@ void add_node_metrics(const FleetNode& node, MetricSet& metrics) {
                       {"version", format_version(info.version)},
                       {"mesh_key_id", format_key_id(info.mesh_key_id)},
                       {"accepted_mesh_key_id", format_key_id(info.accepted_mesh_key_id)}});
-  if (info.battery_percent) {
-    metrics.add_sample("node_battery_ratio", "The charge of the emptiest battery.", *info.battery_percent / 100.0,
+  if (info.battery) {
+    metrics.add_sample("node_battery_ratio", "The charge of the emptiest battery.", info.battery->percent / 100.0,
                        {id});
+    metrics.add_sample("node_battery_left_seconds", "Until the battery is empty, if each day is like the last one.",
+                       info.battery->minutes_left ? *info.battery->minutes_left * 60.0 : HUGE_VAL, {id});
   }
   if (info.temperature_c) {
     metrics.add_sample("node_temperature_celsius", "The hottest thermal zone.", *info.temperature_c, {id});

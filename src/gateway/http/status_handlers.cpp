@@ -97,11 +97,13 @@ Json describe_archive(const DirectoryIndex& directory, const WiredNodeSnapshot& 
 
 Json describe_node(const DirectoryIndex& directory, const FleetNode& node) {
   const auto convert_text = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
+  const std::optional<BatteryInfo>& battery = node.info.battery;
   return {{"node", to_string(node.id)},
           {"site_id", directory.get_site_id(node.id)},
           {"up", convert_optional(node.is_up)},
           {"version", convert_text(format_version(node.info.version))},
-          {"battery_percent", convert_optional(node.info.battery_percent)},
+          {"battery_percent", battery ? Json(battery->percent) : Json()},
+          {"battery_hours_left", battery && battery->minutes_left ? Json(*battery->minutes_left / 60) : Json()},
           {"temperature_c", convert_optional(node.info.temperature_c)},
           {"mesh_key_id", convert_text(format_key_id(node.info.mesh_key_id))},
           {"accepted_mesh_key_id", convert_text(format_key_id(node.info.accepted_mesh_key_id))}};

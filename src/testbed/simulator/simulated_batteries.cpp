@@ -23,6 +23,19 @@ SimulatedBatteries::SimulatedBatteries(const Scenario& scenario, const Topology&
       tick_time_(scenario.warmup),
       last_tick_time_(round_up_to_step(scenario.warmup)) {}
 
+void SimulatedBatteries::connect_hosts(std::vector<Cluster::HostSpec>& hosts) {
+  for (Cluster::HostSpec& spec : hosts) {
+    if (spec.id.role != Role::kRelay) continue;
+    spec.make_node = [&relay = relays_[spec.id.index], make_node = spec.make_node](SimulatedHost& host,
+                                                                                   NodeContext context) {
+      relay.forecast = {};
+      relay.info.reset();
+      context.get_node_info = [&relay] { return NodeInfo{.battery = relay.info}; };
+      return make_node(host, context);
+    };
+  }
+}
+
 bool SimulatedBatteries::run_tick(Cluster& cluster, FaultSchedule& schedule, HistoryWriter& writer) {
   const Duration now = cluster.get_time();
   const Duration interval = now - std::exchange(last_tick_time_, now);
@@ -45,6 +58,7 @@ bool SimulatedBatteries::run_tick(Cluster& cluster, FaultSchedule& schedule, His
     relay.model.advance_to_hour(
         hour, host.get_faults().is_down ? 0 : relay.model.compute_load_w(interval, transmit_s, wakeup_count));
     relay.min_charge_ratio = std::min(relay.min_charge_ratio, relay.model.get_charge_ratio());
+    relay.info = relay.forecast.add_reading(from_seconds(hour * 3600), relay.model.get_charge_ratio());
     if (relay.model.is_empty() == was_empty) continue;
     has_changed = true;
     writer.write_fault(now, to_string(Action::kKill), std::vector{id}, /*is_undo=*/was_empty);

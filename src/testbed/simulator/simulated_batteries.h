@@ -2,6 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "power/battery_forecast.h"
 #include "testbed/model/battery_model.h"
 #include "testbed/simulator/cluster.h"
 
@@ -13,6 +14,8 @@ class SimulatedBatteries {
   // `scenario` must outlive the batteries.
   SimulatedBatteries(const Scenario& scenario, const Topology& topology);
 
+  // Lets each relay read its charge. The batteries must outlive the hosts.
+  void connect_hosts(std::vector<Cluster::HostSpec>& hosts);
   // When run_tick() must next be called, or Duration::max().
   [[nodiscard]] Duration get_tick_time() const { return tick_time_; }
   // Stops the relays that have run out, and starts those that have recharged. Returns whether there were any.
@@ -26,6 +29,9 @@ class SimulatedBatteries {
     double transmit_s = 0;
     std::uint64_t poll_count = 0;
     double min_charge_ratio = 1;
+    // What the relay's SensorMonitor would hold. A boot resets both.
+    BatteryForecast forecast;
+    std::optional<BatteryInfo> info;
   };
 
   const Scenario& scenario_;

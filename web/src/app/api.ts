@@ -114,6 +114,7 @@ export interface FleetNode {
   up: boolean | null;
   version: string | null;
   battery_percent: number | null;
+  battery_hours_left: number | null;
   temperature_c: number | null;
 }
 

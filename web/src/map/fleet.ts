@@ -4,6 +4,7 @@ import { diagnoseRoute, listWorkingRelays, REPORT_TIMEOUT_MS } from "./diagnosis
 
 /** The thresholds of the alerts in docs/monitoring.md. */
 const MIN_BATTERY_PERCENT = 20;
+const MIN_BATTERY_HOURS = 24;
 const MAX_TEMPERATURE_C = 80;
 
 export interface NodeProblem {
@@ -50,10 +51,11 @@ export function listNodeProblems(
 ): Map<string, NodeProblem> {
   if (nodes.size === 0) return new Map();
   const outages = findOutages(nodes, cameras, relays);
-  const describeProblems = ({ node, battery_percent, temperature_c }: FleetNode): string =>
+  const describeProblems = ({ node, battery_percent, battery_hours_left, temperature_c }: FleetNode): string =>
     [
       outages.get(node),
       battery_percent !== null && battery_percent < MIN_BATTERY_PERCENT && `battery ${battery_percent}%`,
+      battery_hours_left !== null && battery_hours_left < MIN_BATTERY_HOURS && `empty in ${battery_hours_left} h`,
       temperature_c !== null && temperature_c > MAX_TEMPERATURE_C && `${temperature_c} °C`,
     ]
       .filter(Boolean)
@@ -79,6 +81,7 @@ export function listNodeFacts(node: FleetNode | undefined): Record<string, strin
     State: node.up === false && "unreachable; these are its last readings",
     Version: node.version ?? false,
     Battery: node.battery_percent !== null && `${node.battery_percent}%`,
+    "Battery left": node.battery_hours_left !== null && `${node.battery_hours_left} h`,
     Temperature: node.temperature_c !== null && `${node.temperature_c} °C`,
   };
 }

@@ -3,7 +3,7 @@ import { describe, it } from "node:test";
 import type { Camera, FleetNode, Relay, Site } from "../../src/app/api";
 import { diagnoseRoute } from "../../src/map/diagnosis";
 import { parseGeoPoint } from "../../src/map/coordinates";
-import { listNodeProblems } from "../../src/map/fleet";
+import { listNodeFacts, listNodeProblems } from "../../src/map/fleet";
 import { computeCourse, findSightings } from "../../src/map/geometry";
 
 it("computes the course from Land's End to John o' Groats", () => {
@@ -58,6 +58,7 @@ describe("the nodes that need service", () => {
         node,
         up: !downNodes.includes(node),
         battery_percent: node === "relay:1" ? 5 : 90,
+        battery_hours_left: null,
         temperature_c: 20,
       }) as FleetNode;
     const problems = listNodeProblems(
@@ -73,6 +74,15 @@ describe("the nodes that need service", () => {
       "relay:1: battery 5%",
       "relay:3: unreachable",
     ]);
+  });
+
+  it("include one whose battery runs out within a day", () => {
+    const node = { node: "relay:1", battery_percent: 60, battery_hours_left: 23, temperature_c: 20 } as FleetNode;
+    const findProblem = (entry: FleetNode) =>
+      listNodeProblems(new Map([[entry.node, entry]]), [], new Map()).get(entry.node);
+    assert.equal(findProblem(node)?.text, "empty in 23 h");
+    assert.equal(findProblem({ ...node, battery_hours_left: 24 }), undefined);
+    assert.equal(listNodeFacts(node)["Battery left"], "23 h");
   });
 
   it("are the relay and not the healthy camera, before the gateway gives the relay up", () => {

@@ -1,0 +1,1 @@
+ridgeline_add_library(power ridgeline_core)

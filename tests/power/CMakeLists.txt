@@ -1,0 +1,1 @@
+ridgeline_add_test(power ridgeline_power ridgeline_runtime ridgeline_wire)
