@@ -233,7 +233,7 @@ class DeploymentTest(unittest.TestCase):
         self.addCleanup(path.unlink)
         installation.stop_process("R2")
         installation.start_node("R2")
-        wait_until(lambda: installation.get_node("R2")["battery_percent"] == 87, "R2 reports the command's charge")
+        wait_until(lambda: installation.get_node("R2").get("battery_percent") == 87, "R2 reports that charge")
         self.assertIsNone(installation.get_node("R2")["battery_hours_left"])
 
     def test_no_network_carries_video_in_the_clear(self):
