@@ -34,7 +34,11 @@ bool is_within_ground_range(const Sighting& sighting, double distance_m) {
 
 bool is_same_fire(const Incident& incident, const Sighting& sighting, UtcTime now) {
   const CameraId camera = sighting.first.camera;
-  const auto is_recent = [&](const Sighting& other) { return now - other.update_time <= kMaxAlarmPause; };
+  const auto is_recent = [&](const Sighting& other) {
+    return now - other.update_time <= kMaxAlarmPause && sighting.first.time - other.latest.time <= kMaxAlarmPause;
+  };
+  // A detector may post a backlog, whose bearings are of other plumes.
+  if (sighting.first.time < incident.start_time - kMaxAlarmPause) return false;
   if (incident.is_simulated() != sighting.first.is_simulated || incident.find_sighting(camera) != nullptr ||
       incident.removed_cameras.contains(camera) || incident.cameras.size() >= kMaxIncidentCameraCount ||
       !(incident.is_active() || std::ranges::any_of(incident.sightings, is_recent))) {
@@ -104,13 +108,15 @@ DetectionResult add_sighting(IncidentIndex& index, const Detection& detection, s
   Sighting sighting{derive_incident_id(detection), detection, detection, now, now, origin, ground};
   std::vector<IncidentId> matches;
   std::size_t alarm_count = 0;
+  bool has_camera_alarm = false;
   for (const IncidentPointer& incident : index.list_recent_incidents(UtcTime::max())) {
     if (!incident->is_active()) ++alarm_count;
+    has_camera_alarm |= !incident->is_active() && incident->find_sighting(detection.camera) != nullptr;
     if (is_same_fire(*incident, sighting, now)) matches.push_back(incident->id);
   }
   // A bearing that fits several fires may be of any, or of another.
   const bool is_grouped = matches.size() == 1;
-  if (!is_grouped && alarm_count >= kMaxAlarmCount) return {DetectionOutcome::kTotalLimit};
+  if (!is_grouped && has_camera_alarm && alarm_count >= kMaxAlarmCount) return {DetectionOutcome::kTotalLimit};
   if (is_grouped) sighting.incident = matches.front();
   return {is_grouped ? DetectionOutcome::kGrouped : DetectionOutcome::kCreated, sighting.incident,
           put_sighting(index, sighting), true};

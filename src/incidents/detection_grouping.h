@@ -7,6 +7,7 @@ namespace ridgeline {
 
 // A flood from one camera must leave room for the others.
 inline constexpr std::size_t kMaxAlarmsPerCamera = 4;
+// Beyond this, each camera still gets its first alarm.
 inline constexpr std::size_t kMaxAlarmCount = 500;
 inline constexpr std::size_t kMaxIncidentCameraCount = 32;
 

@@ -16,8 +16,8 @@ inline constexpr const char* kFilesSlotsFileName = "files-slots";
 struct ReleaseProgram {
   std::uint64_t serial = 0;
   Bytes bytes;
-  // Empty for a confirmed release.
-  std::optional<Duration> revert_timeout;
+  // Limits the time until the program's first poll. A confirmed release can hang at a later start too.
+  Duration revert_timeout{};
 };
 
 // Counts a start, and calls `run_program` with the release on trial, and then with the confirmed one. It returns an

@@ -98,6 +98,21 @@ TEST_F(IncidentTest, SecondCameraLocatesTheFireAndAThirdJoinsOnlyIfItPointsThere
   EXPECT_EQ(detect_fire(4, kNorthCamera).incident, id);
 }
 
+TEST_F(IncidentTest, PicturesThatAreHoursApartAreNotOneFire) {
+  const auto detect_old_fire = [&](CameraId camera, GeographicPosition origin, Duration age) {
+    const Detection detection{
+        .camera = camera, .time = now - age, .extent = {true, compute_bearing_deg(origin, kFire), 1, 0, 1}};
+    return add_sighting(index, detection, origin, {}, now);
+  };
+  detect_old_fire(1, kWestCamera, 3h);
+  const DetectionResult current = detect_fire(2, kSouthCamera);
+  EXPECT_EQ(current.outcome, kCreated);
+  EXPECT_EQ(detect_old_fire(3, kWestCamera, 6h).outcome, kCreated);
+  change_incident({.incident = current.incident.value(), .state = kConfirmed, .position = kFire});
+  EXPECT_EQ(detect_old_fire(4, kWestCamera, 9h).outcome, kCreated);
+  EXPECT_EQ(detect_old_fire(5, kWestCamera, 5min).incident, current.incident);
+}
+
 TEST_F(IncidentTest, ConfirmedFireDoesNotAbsorbABearingThatMerelyCrossesIt) {
   const GroundPoint ground{kFire, 2000, 6000, 10'000};
   const IncidentId id = detect_fire(1, kWestCamera, ground).incident.value();
@@ -149,7 +164,10 @@ TEST_F(IncidentTest, FloodOfOneCameraLeavesRoomForTheOthers) {
   EXPECT_EQ(detect_plume(0, kWestCamera, 180).outcome, kCameraLimit);
   for (CameraId camera = kMaxAlarmsPerCamera; camera < kMaxAlarmCount; ++camera)
     EXPECT_EQ(detect_plume(camera, kWestCamera, 0).outcome, kCreated);
-  EXPECT_EQ(detect_plume(1, kWestCamera, 0).outcome, kTotalLimit);
+  EXPECT_EQ(detect_plume(kMaxAlarmsPerCamera, kWestCamera, 180).outcome, kTotalLimit);
+  // Camera 1 has no alarm yet.
+  EXPECT_EQ(detect_plume(1, kWestCamera, 0).outcome, kCreated);
+  EXPECT_EQ(detect_plume(1, kWestCamera, 180).outcome, kTotalLimit);
 }
 
 TEST_F(IncidentTest, GatewaysAgreeInAnyOrderAndAConfirmationWinsOverADismissal) {

@@ -314,6 +314,16 @@ TEST_F(AgentTest, TheInstalledProgramGetsATurnIfAConfirmedReleaseKeepsRestarting
   EXPECT_EQ(running_program, make_program(5));
 }
 
+TEST_F(AgentTest, AConfirmedReleaseStartsUnderTheWatchdog) {
+  install_release(5);
+  std::optional<Duration> timeout;
+  launch_release(disk, installed_version, {}, [&](const ReleaseProgram& program) {
+    timeout = program.revert_timeout;
+    return std::nullopt;
+  });
+  EXPECT_EQ(timeout, kRevertTimeout);
+}
+
 TEST_F(AgentTest, RefusesAReleaseThatIsUnsignedOrOlder) {
   install_release(5);
   cut_power();

@@ -13,7 +13,8 @@ namespace {
 constexpr std::size_t kMaxNameLength = 200;
 constexpr std::size_t kMaxNoteLength = 2000;
 constexpr std::size_t kMaxChangeCount = 2000;
-constexpr std::size_t kMaxOpenIncidentCount = 2000;
+// Alarms do not count, so that a faulty detector cannot block a dispatcher's report.
+constexpr std::ptrdiff_t kMaxActiveIncidentCount = 2000;
 constexpr double kMaxRadiusM = 100'000;
 // Of the dismissed and closed incidents in the default list, which a console must load before its first alarm.
 constexpr Duration kRecentDuration = 24h;
@@ -72,8 +73,9 @@ TableRecord put_change(IncidentIndex& index, IncidentChange change, UtcTime now,
   const IncidentPointer incident = index.find_incident(change.incident);
   if (incident) {
     check_change(*incident, change, expected_revision);
-  } else if (index.list_recent_incidents(UtcTime::max()).size() >= kMaxOpenIncidentCount) {
-    throw make_conflict(fmt::format("the limit is {} open incidents", kMaxOpenIncidentCount));
+  } else if (std::ranges::count_if(index.list_recent_incidents(UtcTime::max()), &Incident::is_active) >=
+             kMaxActiveIncidentCount) {
+    throw make_conflict(fmt::format("the limit is {} confirmed and contained incidents", kMaxActiveIncidentCount));
   }
   // The change follows all that its dispatcher could see, even if the clock has stepped back.
   change.time = incident ? std::max(now, incident->revision_time + 1us) : now;
