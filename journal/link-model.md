@@ -119,7 +119,9 @@ Probing every link densely from 250 ms of silence cut the link failures in rain 
 | A neighbor short of CPU time | Its socket queued what the radio's window allowed: five times the long freezes | It gets one aggregate at a time. This is a second limit, per link. |
 | A queue of 8 frames in the radio | Its drops look like radio loss | `OverflowDetector` stays. |
 
-## What stands in the way
+## What stood in the way
+
+[Loss recovery](loss-recovery.md) continues from here.
 
 - **`heavy_rain`.** Two relays expire packets while the last hops idle 26% of the time, and a sixth of all transmissions move
   sideways. Half of the last hops' data is lost in fades.

@@ -17,5 +17,5 @@ Found by a model that ran the programs in network namespaces, set up as the manu
 ## A link that drops long frames
 
 The link layer already avoided such a link, but nothing told the operator. After three failed tests of full size on a link that has stayed
-up, the sender now logs the neighbor and the MTU (`ALinkThatLosesLongFramesIsLoggedOnceAndADeadOneIsNot`). If it is the only route,
-video still queues for it, and viewers still see `congestion`. The next step is to drop long packets for a link in that state.
+up, the sender now logs the neighbor and the MTU (`ALinkThatLosesLongFramesIsLoggedOnceAndADeadOneIsNot`). If it was the only route,
+video queued for it, and viewers saw `congestion`. Video for such a link is now dropped, and they see `radio_loss` (`VideoDoesNotQueueForALinkThatLosesLongFrames`).
