@@ -53,6 +53,18 @@ wait soon counts in full: 0 of 36. Data asks for no copy of its ack while frames
 
 **A link that drops long frames** now gets no video, so no queue forms, and viewers see `radio_loss` instead of `congestion`.
 
+## Whole scenarios
+
+One run each on 75de0f39, which also has the router's changes of the same day.
+
+| scenario, seed | viewable; worst 1% | frame p50/p99, ms | note |
+| --- | --- | --- | --- |
+| `heavy_rain`, 4103 | 0.998; 0.93 | 311/703 | The worst 1% is live for 0.98, against 0.99. |
+| `heavy_rain`, 4104 | 0.990; 0.90 | 367/833 | 44 blocks were overtaken. |
+| `field_radio_loaded`, 4101, 12 s | 0.850; 0.46 | 723/1,400 | With only the first six changes and the earlier router: 0.897; 0.46 and 424/1,069. Cameras now send 1.21 times their video, against 1.04, which was not traced. |
+| `link_rates_rain`, 4105 | 0.59; 0.19 | 530/1,608 | Before all changes: 0.63; 0.05. Its radios lose nearly nothing, and its routes have 9.5 hops. |
+| `valley`, 4102, 10 s | 1; 1 | 73/159 | Airtime is 1.30, and was not measured on this seed before. |
+
 ## What failed
 
 | attempt | result |
@@ -84,4 +96,5 @@ constants, and from 46 to 49 time fields. They still have 33 `bool` fields. So i
   0.35 probes and 0.35 copies of acks. Without data's copies, polls fall by 7%, and p99 rises by 11%, which the target does not allow.
 - **Delay per hop.** Of the 31 ms that a packet of the valley spends in nodes, 21 are for 1.4 resends, and 7 are mostly the simulator's step.
   A tenth of all first transmissions meet a fade, whatever the last ack showed.
+- **Jitter on long routes** ([bug 390](bugs/bug-390-late-resends-in-jitter.md)).
 - **Bugs 29 and 217** remain. In the first, the links' own delays take 620 ms of the mean packet's time.
