@@ -30,6 +30,7 @@ TEST_F(CpuDelayTest, SumsTheRelaysWaitsAndEndsWithTheShortage) {
 
 TEST_F(CpuDelayTest, ALateWakeUpIsNoLoad) {
   EXPECT_EQ(measure_cpu_delay_ms(11ms, 12ms), 0);
+  EXPECT_GT(measure_cpu_delay_ms(19ms, 20ms), 0);
   EXPECT_LT(mesh.get_mesh_node(TestMesh::kCamera).get_routing_table().find_route(0)->congestion_surcharge_m, 60);
 }
 
