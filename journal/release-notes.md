@@ -1,6 +1,43 @@
-# Full notes of releases 0.1.0 to 0.8.0
+# Full release notes
 
 The [changelog](../CHANGELOG.md) keeps each release's upgrade steps and main changes. These are the notes as they were released.
+
+## After 0.8.0
+
+- The mesh carries more video in heavy rain. A link that loses all long frames is reported as `radio_loss`, not `congestion`.
+- [`ridgeline apply`](../docs/management.md#apply) replaces the SSH loop, and changes relays and camera nodes through the mesh. A change that cuts a node off
+  reverts, and a dark node holds up no key rotation. [`ridgeline release`](../docs/management.md#releases) rolls out signed programs in waves.
+- A node reads [its battery](../docs/management.md#power) from a file or a command, and forecasts its hours left. Routes avoid relays that are running out.
+- `ridgeline node` and the map [read a node's log, restart it, or reboot its camera](../docs/management.md#diagnosis) through the mesh. `node tunnel` opens the camera's web page.
+- A timeline with over 4,096 holes lists `partial` spans instead of showing holes as footage. An archive node continues after its
+  disk is mounted again, and no longer stalls repeatedly on a full XFS or Btrfs disk.
+- An archive node can use an SSD and [plain hard disks](../docs/archive.md#disks), and refills a dead one. Reads no longer delay saving, and
+  seeks, exports and time-lapses use the disks side by side. A node no longer omits footage from its index if an outage of its disk
+  ends during a rebuild.
+- A block crosses its gateway's wired link once instead of three times, and viewer gateways, which have no radio, make the
+  viewers' copies beyond it. A gateway with a slow link moves viewers to its peers, and then only the cameras that it must, and logs that.
+- `watch` and the console leave a slow path only for one that a probe has shown to be three times as fast.
+- A node measures the rate of each link and the load of each radio, and sends whole aggregates. `radio.rate_mbit_s` now limits each radio.
+- Relays and camera nodes wake every 1 ms while their timers are punctual, and an RTSP frame leaves 5 ms sooner. `protocol.tick_ms = 2`
+  restores the earlier tick. A busy or shared host no longer multiplies the mesh's latency.
+- Routes avoid slow links and busy radios, and take a longer branch when the shortest is full. Congestion no longer causes beacons.
+- In overload, equally watched cameras [take even turns](../docs/camera-protocol.md#rate-allocation), whatever their bitrates. A spool can drain
+  faster than its camera's bitrate, a wait for the CPU adds no redundancy, and a block that was late requests a keyframe.
+- Replicas go to different hosts. A host with several radios needs no routes, and a link that drops long frames is logged.
+- A source without a clock reading shows as "age unverified". Dates from a tie of clocks or a slow route are marked as estimated.
+  A position that does not follow a camera's motors gives no bearing, and presets with equal names can be recalled.
+- [`--terrain`](../docs/terrain.md) finds obstructed links, unseen ground and sites for relays. The console then shades its map, lists
+  the cameras that see a spot, and locates a fire from one camera.
+- A smoke detector raises an alarm in every console. [Incidents](../docs/incidents.md) have a position, notes and held footage, reach other
+  systems as GeoJSON and webhooks, and reach crews by links without a login. `detector/` runs YOLO models. The demo raises a
+  simulated alarm, unless it gets `--no-detector`.
+- A steerable camera can [patrol](../docs/steering.md#patrol). The console paints a large map without stalling its video.
+- The viewers of a camera's `live.ts` share one muxer. `live.ts` and snapshots say when the age is unverified.
+- A gateway that may have missed a logout asks for a new login. The console falls back on a 300 kbit/s line.
+- `check-plan` takes rates per link, radios per site and half duplex, and judges load by the capacity limit, which includes headers.
+  `ridgeline capacity` finds a scenario's highest viewable load.
+- The test bed emulates a rate per link, sectors and shared channels, and uses a site list's `links`. `ridgeline time-budget` shows
+  where a run's time went, `check` judges `never_saved` per route, and `simulate` needs under a third of the memory.
 
 ## 0.8.0
 

@@ -12,3 +12,11 @@ These passages stood in [that page](../../docs/history-and-report.md) before it 
    fault of its gateway, with all on that gateway.
 4. Judged only with `link_retry_limit = 0` and no events, for cameras with at most 30% symbol loss.
 5. `slow_reroute`: over 5 s without a [shown](../../docs/history-and-report.md#reportjson) block of either stream.
+
+## The history
+
+A block with a provisional epoch is `captured_without_epoch`, and `captured` under its live and its archived number.
+If a block was never live, and was numbered after a later one, its number need be in order only in the archive.
+The substream's captures and viewer events end in `_substream`. Capture times are the truth for a synthetic source, and
+ingest's estimate for any other. Ordinary viewers take early frames; two recording viewers take every camera, without
+counting as demand.
