@@ -77,6 +77,23 @@ TEST(SendSchedulerTest, ALateBlockEndsTheGopOnlyInOverload) {
   EXPECT_EQ(camera.run_gops(1), 1);
 }
 
+TEST(SendSchedulerTest, ASlowConfirmationEndsNoGopWhileRelaysOnlyWaitForTheCpu) {
+  ScheduledCamera camera;
+  camera.conditions.cpu_delay = 40ms;
+  camera.conditions.confirmation_wait = 1500ms;
+  EXPECT_EQ(camera.run_gops(2), 20);
+}
+
+TEST(SendSchedulerTest, AConfirmationThatIsAsSlowAsUsualEndsNoGop) {
+  ScheduledCamera camera;
+  camera.conditions.price = 600ms;
+  camera.conditions.confirmation_wait = 1500ms;
+  camera.conditions.confirmation_delay = 1200ms;
+  EXPECT_EQ(camera.run_gops(2), 20);
+  camera.conditions.confirmation_wait = 1800ms;
+  EXPECT_EQ(camera.run_gops(1), 1);
+}
+
 TEST(SendSchedulerTest, WithoutASubstreamSendsTheStartOfEveryGop) {
   ScheduledCamera camera;
   camera.conditions.has_substream = false;
