@@ -8,6 +8,8 @@ All figures are from `simulate`. Unless a shared scenario is named, the map has 
 and a figure is one run on seed 1, so differences under 0.02 are noise. The link layer and the router were replaced meanwhile. Each
 table says which mesh it ran on.
 
+The sections up to [the second design](#the-second-design) describe the first one.
+
 ## The design
 
 - **The signal** is a standing queue: the least delay over 100 to 200 ms of service. Bursts and fades do not raise it.
@@ -130,16 +132,121 @@ A bound in each camera made a lone camera in long fades shed 43%, so it is in th
 failing seed (worst 1%: 0.56, p99 1,399 ms, 32,323 of 32,324 blocks decoded) and 0.72 on a fresh one (0.61, 1,388 ms, all decoded). That is still below 0.8.0.
 The price is a slow recovery: by calculation, the bound lasts about 50 s after a shortage of 1, and 155 s after the deepest. The bound was not tried without the limit.
 
+## The second design
+
+The small map is as above. *Half duplex* gives it field radios of 10 Mbit/s, and *no retries* a load of 0.9 without link retries. "Before" is 36ed5af.
+The link layer and the router changed meanwhile, so only the figures within one row are comparable.
+
+### The signal and the loop
+
+The loop was opened first, by fixing every unwatched camera's share:
+
+| half duplex, share | viewable | route's waits, ms | standing queue, ms |
+| --- | --- | --- | --- |
+| 0.3 | 0.41 | | |
+| 0.4 | 0.49 | 15 to 45 | 1 to 3 |
+| 0.5 | 0.52 | 55 to 270 | 2 to 50 |
+| 0.6 | 0.36 | | |
+| The first loop, which settled at 0.55 to 0.65 | 0.33 | 100 to 600 | 15 to 120 |
+
+So **the guess that damping was the main fault was wrong**. On half-duplex radios blocks fail while hardly any queue stands, and the loop held the mesh beyond that
+point. The signal is now the sum of the route's waits, gated by the *recent peak* of the standing queue, and the gateway controls its 85th percentile.
+`MeshCapacityEstimator` replaces the saturated rate, the two probes and the special case of a1aceef.
+
+| change | before | after |
+| --- | --- | --- |
+| The new signal and a slower integrator (half duplex, seeds 1 and 2) | 0.33, 0.36 | 0.49, 0.45 |
+| The 85th percentile instead of the mean (the same, with a rewritten estimator) | 0.43, 0.43 | 0.50, 0.46 |
+| No retries, without a1aceef: the waits count 5 times, then 8 (0.68 with a1aceef) | 0.64 | 0.74 |
+| They count 12 times, with more damping (100 cameras, 3 seeds) | 0.58 | 0.65 |
+| The lower of the gateway's and the camera's share instead of their product, and a bonus on an idle route (a throttle of 4 s, 5 seeds) | 0.83 | 0.85 |
+| A steeper cut beyond the camera's own target (6 cameras on a chain at four times its limit, 8 seeds) | 0.104 | 0.120; the first design had 0.129 |
+| Video that prevents a long freeze has its bid in full, and no slow confirmation ends it (8 s GOPs, mean longest freeze of 16 seeds) | 4.0 s | 2.9 s; 8 freezes of over 5 s, against the first design's 7 |
+
+In the unit test's fluid model, which now includes the cameras' damping, the queue stays below 400 ms again.
+
+### Backfill
+
+A relay that live video nearly fills starved the lowest class, and one expired packet voids a block. So `backfill_under_load` sent only its floor, 5 Mbit/s, where it needs 15.
+These runs have an outage of 10 s and last 70 s, on seeds 101 and 102. The first map has little to spare.
+
+| backfill's rank | saved | cost to live video |
+| --- | --- | --- |
+| Strictly lowest, with the new controller | 0.85 | None |
+| By its age, behind live video by 150 ms, with the old controller | 0.94 | 6% shed: every camera started at 100 kB/s, and the gateway took only live bytes for the capacity |
+| The same by 300 ms, with the new controller | 0.97; 1 | 2% of one map's video: the yield was used up before the bottleneck, so backfill's own queue gave no warning |
+| **Behind live video by 100 ms at each node**, with a target that fell too little with the rate | 0.91; 1 | None |
+
+The target is now inversely proportional to the rate's square root, so only slow backfill passes live video. The floor needs no class of its own any more.
+
+### A shortage of CPU time
+
+In `up`, 50 cameras and 250 relays ran on two cores of a busy host. With the share forced to 1, **13% of the video was still shed**: a CPU delay above 20 ms
+and a confirmation that took 1.3 s ended a GOP, although half of that wait is on the way back. That rule now needs a lowered share too. Five times the CPU delay's
+peak also counted as a queue. It now counts only as far as the route's price shows it, which was 1 ms on that host, and 70 to 140 ms behind a saturated gateway.
+Six pauses of all relays for 450 ms shed nothing in `simulate`.
+
+### Long routes
+
+The age bound exceeds the age by the fastest feedback's delay. No sound bound can be tighter, since only relays could vouch for that delay. But feedback on 60 hops
+always meets fades, so the fastest took 610 ms where the hops need 300. A **clock probe** is feedback that every node also sends through a common neighbor.
+It needs no trust: a stolen relay can delay it, which only loosens the bound.
+
+| `long_ridge`, seed 101, 15 s | the farthest camera's excess, ms | viewable; worst |
+| --- | --- | --- |
+| Before | 610 | 0.72; 0 |
+| Clock probes | 420 | 0.92; 0.47 |
+| And 80% tail repair instead of 50% | | 0.83; 0.20 |
+| **Probes and blocks of 333 ms** | | 0.99; 0.87 |
+
+On `long_chain` (6 seeds), blocks of 333 ms gave 0.929 against 0.912, and 250 ms 0.915. Scaling the price that counts as a stall with the route gave 0.943.
+Shorter blocks **cost** a camera of 300 kbit/s on 50 hops 0.97 against 1, since few symbols make overtaking likelier.
+
+### What else failed
+
+- **Advertising utilization**, to tell how much is spare, was dropped unbuilt: a shared channel's radios are idle while they defer.
+- **Growing in inverse proportion to the delay** alone oscillates in the fluid model, whose queue is empty just below the capacity.
+- **Remembering the burst** with which returning capacity drains the queue shortened a recovery from 6 to 4.5 s, but took half duplex at 1.2 times its limit from 0.27 to 0.18.
+- **Never raising the estimate within an overload** gained 0.05 with a rate per link, and nothing elsewhere (2 seeds each). It is not built in.
+- **Holding the peak of the route's waits** for backfill was dropped, since an outage is itself such a peak, and slowed the backfill after it.
+
+### Results of the second design
+
+On cf2689ee, which has other changes to the mesh too, and on seeds from 3001, on which nothing was tuned. Rows with a star ran on 6b1c5145 and seed 2001,
+and some of those are shortened. Cells are viewable; worst 1%.
+
+| scenario | before, on the same seeds | now | target |
+| --- | --- | --- | --- |
+| `backfill_under_load`: saved; viewable | | 1; 0.841 twice, and 1; 0.843* | 0.9999; 0.84 |
+| `half_duplex_overload` | 0.47; 0.13 on the first | 0.55; **0.20** and 0.53; 0.33. Watched: **0.94, 0.93** | 0.5; 0.3. Watched: 0.97 |
+| `long_ridge` | | 0.994; **0.91**, **0.963; 0.47** and **0.985; 0.82** | 0.99; 0.95 |
+| `long_chain`: viewable | 0.90, 0.73, 0.64 | **0.94, 0.82, 0.77** | 0.98 |
+| `slow_cpu`, 55 s: viewable; worst live | | 0.983; 0.982 | 0.9; 0.97 |
+| `valley_loaded`, and saved | 0.924; 0.49; 0.949 | **0.915; 0.55; 0.945** | 0.997; 0.97; 0.998 |
+| `overload`*, 40 s: goodput | | **0.715** | 0.78 |
+| `overload_no_retry`*, 30 s | | 0.71; 0.47 | |
+| `all_cameras_watched`* | 0.605; 0.49 | **0.607; 0.496** | 0.65; 0.5 |
+| `overload_recovery`*, 40 s: recovery | | **5 s** | 4 s |
+
+The shown bitrate of both streams over the limit, on seed 11, **still falls by more than 10%**:
+
+| load over the limit | 0.6 | 1.25 | 2.5 | 3.7 |
+| --- | --- | --- | --- | --- |
+| Default radios of 3.5 Mbit/s | 0.63 | 0.80 | 0.73 | 0.67 |
+| Half duplex, 10 Mbit/s | 0.43 | 0.29 | 0.35 | 0.35 |
+
+**Size grew.** `src/allocation` went from 541 lines, 64 constants and 27 scalar fields to 721, 76 and 30, and the camera's sending from 1,587, 54 and 30 to 1,617, 58 and 32.
+
 ## What stands in the way
 
-1. **The gateway's loop is underdamped**, with a period of about 12 s. At each peak, the lowest bids are late. This is the likely cause of the loss on half-duplex radios, whose
-   queues are noisier, and without link retries, where a late confirmation also releases more repair symbols. That case gave 0.67 on the 0.8.0 mesh and seed 1, and 0.44 to 0.67 with
-   nearly equal settings. Next: take the delay from the video packets' ages, which saves half a second, and subtract the load that grants have already committed.
-   In a deep shortage the probe also overshoots, from a share of 0.07 to 1 in 3 s.
-2. **Backfill takes far less than half of the spare capacity** on a busy mesh: `backfill_under_load` sent little more than its floor. The cause was not traced. One relay that starves the
-   lowest class probably dominates the route's soft maximum. A voided attempt also starts over, although the code could repair it.
-3. **The age bound on long routes is not fixed.** On `long_ridge`, 326 of 329 lost blocks decoded in time. The bound adds the fastest feedback's delay, about 450 ms (from the oldest block that was shown). Only the relays'
-   word could shorten it, and a stolen relay could then make late video look live. Shorter blocks gain slack: 250 ms gave 0.89 against 0.84 on `long_chain`, and 333 ms gave 0.51 against 0.44 on
-   `long_ridge`, but they are overtaken more often. They are not built in. The rest must come from less delay per hop.
-4. **Substreams** overlap each turn by over a second. Longer turns would recover about 1% of the goodput (estimate).
-5. **Known issues 35 and 109 remain.** With 9 ms of CPU time per frame, about one run in six freezes for over 5 s although nearly all main video is shed. Sending only the substream's keyframes made that worse.
+1. **Recovery from a sudden overload is slower than in the first design**: 6 s against 2.5 s, and 0.62 viewable against 0.66 (small map, seeds 21 and 22). Everything that sped it up
+   made half-duplex radios overshoot. The gateway needs evidence of spare airtime that holds on shared channels too.
+2. **Half-duplex radios have a cliff.** At 1.2 times the limit, a fixed share gives 0.28 viewable with waits of 10 ms, and the loop 0.17. They deliver 42 Mbit/s in time, and 50 to 57 with
+   long queues, so the received rate overstates the capacity. Next: weight the waits beyond the standing queue more, or control the share of failed blocks.
+3. **`overload`'s goodput** is bound by overhead, not by the loop: the last hops are 99% busy. Headers and duplicates take 8% of what arrives, and substreams 10%, of which two fifths overlap main video.
+   A turn's end needs the substream's last keyframe. Turns of two GOPs would gain about 2% (estimate), and double the queue's fluctuation.
+4. **Few cameras oscillate**, since one turn is a large part of the capacity, and more so without link retries. Campaign seed 5100151, which is overloaded throughout, fails before and after.
+5. **Refresh keyframes, catch-up, revoked resends and reserve symbols are still separate rules**, and known issues 35, 109 and 383 remain.
+6. **A block is still overdue after 900 ms**, not 800. Loaded field radios confirm in 500 to 900 ms, so the substream already runs needlessly there.
+7. **`long_chain`** has no second path for a probe or a packet. Its slowest blocks decode 1.7 to 1.95 s after capture.
+8. **Backfill became slower on `long_chain`**: 0.91 saved by the end of one run, against 1. Its fades alone reach `kTargetTotalDelaySeconds`, so only the floor is left. Next: scale that target with the route's round trip.

@@ -52,5 +52,4 @@
 ## Since rates are allocated
 
 Cameras resume in turns, and backfill has a floor that travels as live video, so it no longer depends on spare airtime. The test is now
-`Backfill.ContinuesOnARouteThatLiveVideoNearlyFills`, with a plain assertion. Spools still drain slowly on a busy mesh; see
-[the decision](../rate-allocation.md#what-stands-in-the-way).
+`Backfill.ContinuesOnARouteThatLiveVideoNearlyFills`, with a plain assertion. Backfill now [passes a busy relay](../rate-allocation.md#backfill) after 100 ms, at any rate.
