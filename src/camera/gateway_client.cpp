@@ -165,7 +165,7 @@ void GatewayClient::request_status() {
 
 double GatewayClient::compute_unloaded_cost_m(const Route& route) const {
   const Contact& contact = contacts_.at(route.gateway);
-  return route.distance_m + double{route.airtime_surcharge_m} + route.uplink_surcharge_m +
+  return route.distance_m + double{route.airtime_surcharge_m} +
          (is_cut_off_from_archive(contact) || contact.is_turned_away ? kArchivePenaltyM : 0) +
          (is_answering(contact) ? 0 : kSilentGatewayPenaltyM);
 }

@@ -133,7 +133,6 @@ MonotonicTime MeshNode::update_routes(MonotonicTime now) {
     beacon_scheduler_.set_neighbor_count(links_.get_neighbors().size());
     router_.update_prices(now, routes, prices_, {load_.get_price(), load_.get_cpu_delay(), forwarder_.get_shortage()},
                           beacon_scheduler_.get_periodic_interval());
-    if (self_.role == Role::kGateway) routes.front().uplink_surcharge_m = uplink_surcharge_m_;
     beacon_scheduler_.announce_changes(now, routes);
   }
   return load_.get_price() > kNegligiblePrice ? now + kRescoreInterval : kNever;

@@ -41,8 +41,6 @@ class MeshNode : public Node, private LinkLayer::Listener {
   // For gateways; see CameraReceiver.
   void retract_gateway(GatewayId gateway);
   void set_isolation(Isolation isolation);
-  // Makes this gateway seem so much farther, so the cameras that are nearest to another one move first.
-  void set_uplink_surcharge_m(float surcharge_m) { uplink_surcharge_m_ = surcharge_m; }
   [[nodiscard]] bool is_radio_working(MonotonicTime now) const { return beacon_scheduler_.is_radio_working(now); }
 
  private:
@@ -78,7 +76,6 @@ class MeshNode : public Node, private LinkLayer::Listener {
   BeaconScheduler beacon_scheduler_;
   LoadMeter load_;
   Forwarder forwarder_;
-  float uplink_surcharge_m_ = 0;
   // The longest wait in the socket since the last poll.
   Duration socket_delay_{};
   bool is_routing_stale_ = true;

@@ -321,8 +321,6 @@ void Router::summarize_load(Route& route, const NodeLoad& load, ForwardSet& set)
       &Candidate::load_weight, [](const Neighbor&, const auto& offer) { return offer.congestion_surcharge_m; });
   route.cpu_delay = load.cpu_delay + compute_delay(&RouteAdvertisement::cpu_delay);
   route.shortage = {compute_level(&ShortageLevels::live), compute_level(&ShortageLevels::backfill)};
-  route.uplink_surcharge_m = static_cast<float>(compute_mean(
-      &Candidate::load_weight, [](const Neighbor&, const auto& offer) { return offer.uplink_surcharge_m; }));
   route.base_round_trip =
       from_seconds(compute_mean(&Candidate::idle_weight, [](const Neighbor& neighbor, const auto& offer) {
         return to_seconds(offer.base_round_trip + neighbor.sender.get_base_round_trip());

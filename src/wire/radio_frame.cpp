@@ -19,7 +19,6 @@ constexpr float kShortageUnit = ShortageLevels::kMax / 4096;
 // Prices span orders of magnitude, so frames carry log(1 + value / scale), in these steps.
 constexpr float kSurchargeScaleM = 1000;
 constexpr float kSurchargeStep = 1.0F / 4096;
-constexpr float kUplinkSurchargeUnitM = 250;
 constexpr float kReceptionPriceStep = 1.0F / 32;
 
 SipHashKey derive_subkey(const Key& mesh_key, std::uint64_t index) {
@@ -103,7 +102,7 @@ void write_advertisement(ByteWriter& writer, const Advertisement& advertisement)
     writer.write(quantize_duration(route.cpu_delay, 1ms, 8), 1);
     write_surcharge(writer, route.airtime_surcharge_m);
     write_surcharge(writer, route.congestion_surcharge_m);
-    writer.write(quantize_value(route.uplink_surcharge_m, kUplinkSurchargeUnitM, 8), 1);
+    writer.write(std::uint8_t{0});  // Reserved.
     writer.write(quantize_value(route.shortage.live, kShortageUnit, 12) << 12 |
                      quantize_value(route.shortage.backfill, kShortageUnit, 12),
                  3);
@@ -123,7 +122,7 @@ Advertisement read_advertisement(ByteReader& reader) {
     route.cpu_delay = reader.read<std::uint8_t>() * 1ms;
     route.airtime_surcharge_m = read_surcharge(reader);
     route.congestion_surcharge_m = read_surcharge(reader);
-    route.uplink_surcharge_m = static_cast<float>(reader.read<std::uint8_t>()) * kUplinkSurchargeUnitM;
+    reader.read<std::uint8_t>();  // Reserved.
     const auto levels = reader.read<std::uint32_t>(3);
     route.shortage = {static_cast<float>(levels >> 12) * kShortageUnit,
                       static_cast<float>(levels & 0xFFF) * kShortageUnit};

@@ -122,8 +122,6 @@ struct RouteAdvertisement {
   // What slow links add to `distance_m`, and what the prices of busy radios add to that.
   float airtime_surcharge_m = 0;
   float congestion_surcharge_m = 0;
-  // What the gateway adds while its wired uplink is short. It moves cameras, but is the same for all next hops.
-  float uplink_surcharge_m = 0;
   // Of the route's bottleneck.
   ShortageLevels shortage;
   // The sum of the links' least round trips. Queues and waits for the CPU do not lengthen it.

@@ -19,8 +19,7 @@ Duration measure_beacon_interval(const Route& route, std::size_t neighbor_count 
 }
 
 TEST(BeaconSchedulerTest, CongestionCausesNoBeacon) {
-  EXPECT_EQ(measure_beacon_interval(
-                {{.price = 1s, .congestion_surcharge_m = 1e5, .uplink_surcharge_m = 1e4, .shortage = {5, 5}}}),
+  EXPECT_EQ(measure_beacon_interval({{.price = 1s, .congestion_surcharge_m = 1e5, .shortage = {5, 5}}}),
             measure_beacon_interval({}));
 }
 

@@ -102,14 +102,6 @@ TEST_F(RouterTest, TakesALongerBranchOnlyOnceItsNeighborsCanKnowThePrice) {
   EXPECT_EQ(measure_share(child), 0);
 }
 
-TEST_F(RouterTest, AGatewaysUplinkSurchargeIsPassedOnAndChoosesNoNextHop) {
-  Neighbor& informed_hop = add_next_hop(2000);
-  informed_hop.advertisement.routes[0].uplink_surcharge_m = 20'000;
-  add_next_hop(2000);
-  EXPECT_NEAR(measure_share(informed_hop), 0.5, 0.03);
-  EXPECT_NEAR(get_route().uplink_surcharge_m, 10'000, 1);
-}
-
 TEST_F(RouterTest, AShortageOnAnyPathInUseDominatesTheRoutes) {
   add_next_hop(2000).advertisement.routes[0].shortage.live = 4;
   for (int count = 0; count < 4; ++count) add_next_hop(2000);

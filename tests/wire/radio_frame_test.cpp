@@ -47,10 +47,10 @@ class RadioFrameTest : public testing::Test {
   FrameCodec encoder{kSender, kMeshKey};
   FrameCodec decoder{kReceiver, kMeshKey};
   Bytes payload = make_random_bytes(40);
-  Advertisement advertisement{30ms,
-                              {{kMaxGatewayIndex, 8, 12'345, 250ms, 40ms, 1500, 54'000, 7250, {1.5F, 99}, 310ms},
-                               {.gateway = 1, .sequence = 3}},
-                              20};
+  Advertisement advertisement{
+      30ms,
+      {{kMaxGatewayIndex, 8, 12'345, 250ms, 40ms, 1500, 54'000, {1.5F, 99}, 310ms}, {.gateway = 1, .sequence = 3}},
+      20};
 };
 
 TEST_F(RadioFrameTest, DataFrameRoundTrips) {
@@ -111,7 +111,6 @@ TEST_F(RadioFrameTest, BeaconRoundTrips) {
   EXPECT_EQ(route.price, 250ms);
   EXPECT_NEAR(route.airtime_surcharge_m, 1500, 1);
   EXPECT_EQ(route.cpu_delay, 40ms);
-  EXPECT_EQ(route.uplink_surcharge_m, 7250);
   EXPECT_NEAR(route.congestion_surcharge_m, 54'000, 10);
   EXPECT_EQ(route.base_round_trip, 310ms);
   EXPECT_EQ(route.shortage.live, 1.5F);
