@@ -3,6 +3,8 @@
 All figures are from `simulate`. Unless seeds are named, each is one run, mostly of 9 s after 9 s of warm-up. The link layer and the
 cameras' rate control were replaced during these trials, so rows compare only within their table. "Load" is the share of the linear program's limit.
 
+The price and the choice of gateways were [replaced later](gateway-balance.md).
+
 ## The problem
 
 0.8.0 chose next hops by metres, and load chose only among neighbors that were nearer.
