@@ -37,9 +37,24 @@ The map of `smoke_days`, with the 84 hours in 28 s. Each cell is the lowest char
 The steepest curve has the most margin. It costs 4% more airtime while batteries are low. With it, the ten emptiest relays of seed 1 end within 3 points of each other,
 so routing has little left to gain.
 
+## Results
+
+`smoke_days` at full length. The targets are no empty battery, 0.9 viewable, and 0.99 live for the worst 1%. The last three seeds had no part in the tuning.
+
+| seed | capacity bound, Mbit/s | empty batteries | lowest charge | viewable | live, worst 1% |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 612 | 0 | 5.3% | 1 | 1 |
+| 8101 | 607 | 0 | 6.0% | 1 | 1 |
+| 8103 | 643 | 0 | 6.8% | 1 | 1 |
+| 8102 | 508 | **10** | 0 | 0.981 | **0.979** |
+| 8102, without the price | 508 | 11 | 0 | 0.989 | 0.999 |
+
+Seed 8102 misses two targets, and its video is worse than without the price. Its map has a sixth less capacity toward the gateway, so it is
+probably the first case below.
+
 ## What stands in the way
 
-1. **Prices move load, and shed none** (known issue 425). With 75 Wh a day, no routing can last. Without prices 50 relays ran out one after
+1. **Prices move load, and shed none** (known issue 425). With 75 Wh a day, no price that was tried lasts. Without prices 50 relays ran out one after
    another, and 0.918 was viewable. With them 23 ran out, nearly together, and **0.878 was viewable, which is worse**. The next step is for a relay whose forecast stays
    short to limit its airtime, so that cameras fall back to their substreams.
 2. **A camera node has no reserve mode.** It reports its battery, and saves nothing. Stills need a stall cause of their own,
