@@ -83,7 +83,7 @@ so **the aim of fewer constants is barely touched**. Relays do the same work per
    rises from 4.1 to 6.9 times the floor. Counting the wait as load is the next thing to try.
 2. **Other nodes' use of a shared channel** is still invisible to the price. The scenario passes because it needs only 0.3 of its limit.
 3. **The sweep's own seed** still sheds in the first seconds after the surge, before the long branch is in use: 0.97; 0.86 over 20 s.
-4. **`state` still loses video after its throttle.** On seed 201 all losses fell within the next 6 s, while queues on the cluster's side of the gateway reached 0.7 to 1.1 s.
+4. **`state` still loses video after its throttle.** On both seeds all losses fell within about 6 s of it. On 201, queues on the cluster's side of the gateway reached 0.7 to 1.1 s.
    The cameras there are near that gateway, so they gain little by leaving. Shedding that waits for the moves would help.
 5. **`valley_loaded` misses by more than the 0.963; 0.69 that another seed gave before.** The old price was not run on this seed, so a regression is not ruled out, and
    the run was not traced. `gateway_failure_at_peak` and `gateway_storm` were not remeasured.
