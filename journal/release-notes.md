@@ -38,6 +38,8 @@ The [changelog](../CHANGELOG.md) keeps each release's upgrade steps and main cha
   `ridgeline capacity` finds a scenario's highest viewable load.
 - The test bed emulates a rate per link, sectors and shared channels, and uses a site list's `links`. `ridgeline time-budget` shows
   where a run's time went, `check` judges `never_saved` per route, and `simulate` needs under a third of the memory.
+- Spools drain on a busy mesh too. Routes of 30 to 60 hops have blocks of 333 ms, and lose less video to the live deadline.
+- Cameras even out their gateways' loads before one is full, and leave an overloaded one sooner.
 
 ## 0.8.0
 
