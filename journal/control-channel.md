@@ -6,7 +6,7 @@ A trial as a new operator used a 12-hop chain with perfect static IP routes. Vid
 at 5% (median 13 s), copied 0 bytes of 4.8 MB in 120 s, and never connected at 10%. Yet every change needed SSH: a key rotation was 7,209
 actions, one dark relay blocked it, and a hung camera and a mistyped RTSP path both showed only `camera_silent`.
 
-Built: the channel, keys, `node log` and `node restart` ([manual](../docs/management.md)). Everything under "Not built" is a design only.
+Built: the channel, keys, `node log` and `node restart` ([manual](../docs/management.md)). Of "Not built", all but the hardware and the power [came later](desired-state.md), with changes.
 
 ## Decisions
 

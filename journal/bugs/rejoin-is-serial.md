@@ -1,0 +1,6 @@
+# 415: nodes rejoin one hop after another
+
+- **Found by** `FleetTest.EveryNodeBehindADarkRelayCatchesUpAfterARotation`. A relay of a chain was dark during a key rotation, so six more
+  nodes missed it too. After its return, the camera had no picture for about 10 s, and `check` reported a slow reroute.
+- **Cause.** A node has its neighbors' new tickets only once a gateway has given it its files, which takes two calls at each hop.
+- **Open.** Sending the files with the first call would save about a third. The footage of that time is spooled and saved.
