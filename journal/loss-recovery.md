@@ -51,6 +51,8 @@ of 24 runs at 9 ms a frame froze for over 5 s, and with one, 9 of 30. Subtractin
 wait soon counts in full: 0 of 36. Data asks for no copy of its ack while frames wait in the socket, which follows from
 [one run in real time](cpu-shortage.md) without any, and was not measured by itself.
 
+**Jitter.** Idle routes with long timeouts needed an early resend after all ([bug 390](bugs/bug-390-late-resends-in-jitter.md)).
+
 **A link that drops long frames** now gets no video, so no queue forms, and viewers see `radio_loss` instead of `congestion`.
 
 ## Whole scenarios
@@ -96,5 +98,4 @@ constants, and from 46 to 49 time fields. They still have 33 `bool` fields. So i
   0.35 probes and 0.35 copies of acks. Without data's copies, polls fall by 7%, and p99 rises by 11%, which the target does not allow.
 - **Delay per hop.** Of the 31 ms that a packet of the valley spends in nodes, 21 are for 1.4 resends, and 7 are mostly the simulator's step.
   A tenth of all first transmissions meet a fade, whatever the last ack showed.
-- **Jitter on long routes** ([bug 390](bugs/bug-390-late-resends-in-jitter.md)).
 - **Bugs 29 and 217** remain. In the first, the links' own delays take 620 ms of the mean packet's time.

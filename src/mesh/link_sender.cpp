@@ -14,6 +14,10 @@ constexpr int kCongestedTimeoutCount = 3;
 constexpr int kMaxTimeoutCount = 12;
 // An essential packet that needs more transmissions is on links that also lose most probes, so it waits for none.
 constexpr int kMaxProbedTransmissions = 2;
+// Jitter can make timeouts so long that waiting for probes makes blocks late. On a busier radio, or one that retries,
+// load may be the cause.
+constexpr Duration kMaxProbedTimeout = 45ms;
+constexpr double kMaxIdleUtilization = 0.4;
 // Where a higher share of the missing acks had been lost themselves, a timeout says little.
 constexpr double kMaxAckLossShare = 0.2;
 // An urgent packet that has waited this long has lost time already. A younger one's duplicate would cross more links.
@@ -237,6 +241,9 @@ int LinkSender::compute_required_timeout_count(MonotonicTime now, const SentFram
   int count = kCongestedTimeoutCount;
   if (has_spare_capacity()) {
     if (frame.is_sole_link || (packet.is_essential() && packet.transmission_count > kMaxProbedTransmissions)) return 0;
+    if (packet.header.kind == PacketKind::kVideo && get_timeout() > kMaxProbedTimeout && tolerates_fades() &&
+        channel_->get_meter().get_utilization() < kMaxIdleUtilization)
+      return 0;
     count = is_delayed(now, packet) ? kDelayedTimeoutCount : kRelaxedTimeoutCount;
     // On a half-duplex radio, acks wait behind other neighbors' frames, and a duplicate takes twice its airtime.
     if (channel_->get_meter().get_reception_weight() >= kMinCostWeight) ++count;
