@@ -116,6 +116,7 @@ class Camera final : public Node {
          .is_watched = uplink_.gateway_client.is_watched(now),
          .has_late_block = uplink_.gateway_client.is_connected() &&
                            now - main_stream_.sender.find_break_time(now).value_or(now) > kMaxCatchUpAge,
+         .gop_start_time = main_stream_.capture.get_gop_start_time(),
          .utc = store_.get_utc(now)});
   }
 

@@ -117,7 +117,13 @@ void FilesUpdater::confirm_files(std::uint64_t serial) {
 bool FilesUpdater::revert_files(std::string reason) {
   if (!get_status().is_on_trial) return false;
   slots_.revert_trial(std::move(reason));
-  Files files = select_files();
+  Files files;
+  try {
+    files = select_files();
+  } catch (const std::exception&) {
+    // The node could not start with the previous files now, so the running ones are its best chance.
+    return false;
+  }
   if (host_.needs_restart(boot_text_, files.text)) return true;
   reload_files(std::move(files));
   return false;

@@ -44,8 +44,9 @@ void SteeringController::handle_packet(MonotonicTime now, GatewayId gateway, Byt
     return;
   }
   if (command->action == PtzAction::kRequestKeyframe) {
-    if (now < command->expiry_time) request_keyframe(now);
-    return;
+    if (now >= command->expiry_time) return;
+    gap_report_time_ = now;
+    return request_keyframe(now);
   }
   const auto match = clients_.find(command->id.client);
   Client* const client = match == clients_.end() ? nullptr : &match->second;
@@ -64,6 +65,7 @@ void SteeringController::handle_packet(MonotonicTime now, GatewayId gateway, Byt
 void SteeringController::request_keyframe(MonotonicTime now) {
   if (!has_video_ || now < next_keyframe_time_) return;
   next_keyframe_time_ = now + kMinKeyframeInterval;
+  gap_report_time_ = kDistantPast;
   driver_.enqueue_command({.action = PtzAction::kRequestKeyframe});
 }
 
@@ -132,6 +134,9 @@ MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& cond
   if (conditions.is_congested || (conditions.is_shedding && !previous.is_shedding)) {
     next_keyframe_time_ = now + kMinKeyframeInterval;
   }
+  // A gateway stops asking once an overtaken block arrives, which only some viewers can use. A report early in a GOP
+  // may concern the previous one.
+  if (gap_report_time_ > conditions.gop_start_time + kLiveDeadline) request_keyframe(now);
   // No later block reveals these gaps to the gateway.
   if (conditions.is_watched && (conditions.is_shedding || conditions.is_source_waiting || conditions.has_late_block))
     request_keyframe(now);

@@ -28,6 +28,7 @@ class SteeringController {
     bool is_watched = false;
     // A block of the current GOP has missed its deadline for good.
     bool has_late_block = false;
+    MonotonicTime gop_start_time = kDistantPast;
     // The date that the node gives its footage now.
     UtcTime utc;
   };
@@ -86,6 +87,8 @@ class SteeringController {
   std::string holder_;
   MonotonicTime lease_end_time_ = kDistantPast;
   MonotonicTime next_keyframe_time_ = kDistantPast;
+  // When a gateway last asked for a keyframe that has not been requested since.
+  MonotonicTime gap_report_time_ = kDistantPast;
   SteeringState reported_state_;
   MonotonicTime report_time_ = kDistantPast;
   Duration report_interval_{};

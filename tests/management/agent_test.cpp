@@ -100,7 +100,7 @@ class AgentTest : public testing::Test, protected FilesHost, protected MeshPort,
   }
 
   [[nodiscard]] MeshKeys check_files(const NodeConfigText& text) const override {
-    if (text.node == "invalid") throw ConfigError("unknown key");
+    if (text.node == invalid_text) throw ConfigError("unknown key");
     return {{static_cast<std::uint8_t>(text.keys.at(0))}};
   }
   [[nodiscard]] bool needs_restart(const NodeConfigText& running, const NodeConfigText& text) const override {
@@ -141,6 +141,7 @@ class AgentTest : public testing::Test, protected FilesHost, protected MeshPort,
 
   const Signer signer{Key{2}};
   NodeConfigText installed = kInstalled;
+  std::string invalid_text = "invalid";
   std::string installed_version = "1.0.0";
   SimulatedFileSystem disk;
   MonotonicTime now{100s};
@@ -209,6 +210,14 @@ TEST_F(AgentTest, RevertsFilesAfterWhichNoGatewayCalls) {
                 std::tuple(5, 0, serial));
     }
   }
+}
+
+TEST_F(AgentTest, KeepsRunningIfThePreviousFilesNoLongerPassTheirCheck) {
+  call_node({.files = sign_files(5, {"reload", "B"})});
+  invalid_text = kInstalled.node;
+  ASSERT_NO_THROW(run_for(kRevertTimeout + 1s));
+  EXPECT_EQ(agent->get_files().node, "reload");
+  EXPECT_EQ(boot_count, 1);
 }
 
 TEST_F(AgentTest, NewInstalledFilesReplaceTheSignedOnesAndKeepTheirSerial) {

@@ -179,6 +179,20 @@ TEST_F(SteeringControllerTest, KeyframeRequestsAreRateLimitedAndIgnoredInCongest
   EXPECT_EQ(state.holder, "");
 }
 
+TEST_F(SteeringControllerTest, KeyframeRequestOutlastsCongestionUnlessAGopStarts) {
+  start_video();
+  for (const bool starts_gop : {true, false}) {
+    conditions.is_congested = true;
+    run_for(1s);
+    send_command(kRequestKeyframe);
+    conditions.is_congested = false;
+    run_for(1s);
+    if (starts_gop) conditions.gop_start_time = now;
+    run_for(12s);
+    EXPECT_EQ(device->count_operations(kRequestKeyframe), starts_gop ? 0 : 1);
+  }
+}
+
 TEST_F(SteeringControllerTest, RequestsAKeyframeWhileItDropsTheRestOfAWatchedGop) {
   start_video();
   conditions.is_source_waiting = true;
