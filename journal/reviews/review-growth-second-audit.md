@@ -61,6 +61,32 @@ whose start, and so its hold, moves with a gateway's wrong clock.
 | `RateAllocatorTest.FillsTheMesh…`, and bugs 277, 363 and 380 | **Stricter** |
 | The others | Renamed interfaces and added cases |
 
+## Changes up to 55476276
+
+Another model that wrote none of the code read these changes from 36ed5af. It built nothing, and ran only `test_apply_loop.py`, whose 10 tests passed.
+
+| change | verdict |
+| --- | --- |
+| `NarrowUplinks.SuddenShortage…` (d9dcd800) | **Weaker.** The bound of 0.85 moved from `live_ratio_p1` to `viewable_ratio`. One of 24 cameras without any picture now passes. The test is newer than 0.8.0. Bound the worst camera again. |
+| Restarting and broken nodes count as down for reachability | **Weaker, with management events only.** The product chooses these restarts, so a wave that cuts off a camera excuses its own freeze in `slow_reroute` and the longest freeze. The ratios still count it, and `WavePlannerTest` checks the order. |
+| A camera's `restart` counts as downtime | As strict as `kill`. For `corrupt`, it excuses only early frames of a block that was never closed, within `kDeliveryLimit` of the restart. Captured blocks are still compared. It also excuses the date of a block that is still waiting for its epoch. No check bounds the number of restarts. Only `SimulatedFleet` writes this fault. |
+| `test_keeps_an_action_that_changes_during_its_application`, for the reproduction of a revocation during the shell loop | **Weaker than that script.** It has the same race, but asserts only that `gateway-0` is pending, which also holds if `apply` does nothing. It expects no 401, and covers only `--ssh-only`. In a separate run, the next `apply` copied the files and cleared the action. |
+| The rest of `test_apply_loop.py` | As strict. The move now happens inside the hook, since `apply` provisions first. |
+| `failover.test.ts`, the vectors and three `RenumberedGateways` tests | Stricter times, and bug 277 is now asserted. **Less coverage:** no case has a path that only withholds video, or a queue that delays heartbeats. |
+| `BackfillPausesInAShortage…`, `RouterTest`'s uplink surcharge and its beacon field | As strict. The removed assertions read fields that no longer exist. |
+| `UplinkSharing` | As strict, with a set of cameras instead of a surcharge |
+| `FloodOfOneCameraLeavesRoomForTheOthers` | As strict, for a new rule: a camera's first alarm passes the total limit. Both limits are still asserted. |
+| `SlowLine`, and `BacklogOfAWiredOutage…` | **Stricter:** five rates and four seeds |
+| The rest of the analysis, the model and the simulator | As strict. The radio and wired models are unchanged, the reported capacity limit has the same inputs, and the campaign gains a scenario. |
+| `scenarios/` | No existing scenario changed. `smoke_days` and `fleet_update` equal their specifications, as do all targets. `targets.json` has the `smoke_days` line twice. |
+
+The verdicts of the previous section on `tests/mesh` and `tests/allocation` stand.
+
+**b8ca020b can miss a slow uplink** (by reading, not reproduced). It weights peers by the bytes that they acknowledged, so a starved peer loses its weight. Take a
+fairly shared link of 10 Mbit/s, and peers that need 10, 2, 2 and 2. Only the first queues, and it gets 40% of the bytes, so the delay counts as 0. The archive's
+queue delay then remains the only signal, and its connections carry little behind viewer gateways. Weighting by offered bytes would find this case. The commit
+adds no test of a slow uplink with unequal peers.
+
 ## Not covered
 
 The test suite, the reproduction scripts, the package, and the console were not run. Footage disks were tmpfs, and no run lost power. The archives held minutes of
