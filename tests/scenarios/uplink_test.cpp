@@ -61,6 +61,7 @@ TEST(NarrowUplinks, SuddenShortageBehindViewerGatewaysMovesOnlySomeCameras) {
   EXPECT_GE(cameras_by_gateway[1].size(), 7);
   // Twelve maps gave 0.90 to 0.97, and 0.62 to 0.81 while such a shortage moved all cameras.
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.85);
+  EXPECT_GE(run.get_figure("/live_ratio_p1"), 0.85);
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
 }
 
