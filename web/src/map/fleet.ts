@@ -62,10 +62,11 @@ export function listNodeProblems(
       .join(", ");
   const problems = new Map<string, NodeProblem>();
   for (const entry of nodes.values()) {
-    const { node, battery_percent, temperature_c } = entry;
+    const { node, battery_percent, battery_hours_left, temperature_c } = entry;
     if (
       !outages.has(node) &&
       (battery_percent ?? 100) >= MIN_BATTERY_PERCENT &&
+      (battery_hours_left ?? Infinity) >= MIN_BATTERY_HOURS &&
       (temperature_c ?? 0) <= MAX_TEMPERATURE_C
     )
       continue;
