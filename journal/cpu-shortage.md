@@ -40,7 +40,7 @@ scenarios differed by no more than their seeds do. The cause was the [limit on f
 ## What still misses
 
 The collapse is gone, but the targets of 99% viewable on four fifths of 0.4.0's cores and 50% on half are
-[missed](../docs/results.md#real-time). Relays need about 40% more CPU time than 0.4.0's: early frames, probes and
+[missed](results-0.5.0.md#real-time). Relays need about 40% more CPU time than 0.4.0's: early frames, probes and
 indirect probes all add wake-ups. On 14 cores only 11.5 were busy, so the control also sheds before the host is full.
 
 Two later attempts gained nothing, in one run each on 14 cores of an EPYC guest that showed 25% steal time under load.

@@ -46,9 +46,15 @@ Steal time of 35 to 50% now costs no video. In 8102, one relay host had 69 to 74
 2 to 4 of 8 cores, and its nodes need about 3, so the shortage was real. Of 499 undelivered blocks, 365 were shed, for up to 7 s after
 an onset. Routes cannot avoid such a host, because it holds a whole sector.
 
+## The valley, third series
+
+Commit 5547627, on the same layout and the seeds 8301 to 8303. All three runs were fully viewable and saved, without a violation. A frame took 100, 94 and 106 ms at p50,
+and 231, 208 and 252 ms at p99; decoded to saved took 20 to 21 ms at p99. **These hosts were quiet**, with at most 3% steal time on relays and gateways, so the series
+does not show that the second one's miss is cured.
+
 ## The state
 
-`state` ran at full size, twice, and **missed by far**. As written, one gateway would send 14.6 Gbit/s, which no such host can, so viewer gateways were
+`state` ran at full size three times, and **missed by far**. As written, one gateway would send 14.6 Gbit/s, which no such host can, so viewer gateways were
 added. Each of the 21 radio gateways, viewer gateways and 21 archive nodes had a host of its own. No saved block was lost, and no picture was wrong or late.
 
 | | 0fa8bd4 | ac613dc |
@@ -73,10 +79,18 @@ The machines mostly waited, and the wired side turned a few slow hosts into a fa
 1. **One slow peer counted as a slow link.** A radio gateway feeds every viewer gateway, and took the longest of their queues for its own. It then held back the
    archive's direct copies, saw saving lag, and turned cameras away. 12 of 21 gateways logged lines such as "the wired link saves 353.5 of 345.8 Mbit/s". The cameras
    crowded into other districts, which probably explains much of the shedding. Now peers that carry half of the bytes must be delayed. With one of three viewer gateways
-   at 8 or 12 Mbit/s, a test turned away 12 of 12 cameras before, and none after. `state` has not run with this fix.
+   at 8 or 12 Mbit/s, a test turned away 12 of 12 cameras before, and none after. The third run has this fix.
 2. **A slow viewer gateway keeps its share of the cameras.** It distributes them to all others, so its delay reaches every dispatcher. In the second run, six viewer gateways
    had over 35% steal time, and gateways found a peer unreachable 308 times, 88 of them the same one. It should hand its cameras on. Not fixed.
 3. **In the first run, viewer gateways were full:** each sent 3 to 4 Gbit/s through its host's tunnel. Whether the gateway's thread or the tunnel was the limit is unknown.
 4. A viewer gateway whose saving lags cuts its viewers to 15% as a trial, also if its CPU is the cause. That happened 12 times in the second run.
+
+**The third run**, on 4d8f70e and the second one's layout, had 19% steal time in the mean, and 20 hosts over 35%. Gateways turned away 108 cameras instead of 1,719,
+and yet it was no better: **0.53 viewable, and 0 for the worst 1%**, with 486 `slow_reroute` and no other violation. It lost 27,555 blocks after decoding, and shed 15,184.
+So the guess in point 1 was wrong: moved cameras did not cause the shedding. A packet spent 193 ms in nodes, as in the second run, against 126 ms in the first, which had 40 hosts
+of relays and cameras instead of 32. Relays waited for a CPU for 19% of the time, against 9%. The shedding is therefore probably a real shortage on those hosts.
+11 gateways were limiting their viewers at the end, which makes points 2 and 4 the next work. Both should first be reproduced in `simulate`, with slow viewer gateways.
+
+The fix of point 1 weights peers by acknowledged bytes. A short link that delays only its largest flow then shows only in the archive's queue.
 
 The 9 `unreported_missing` were not traced, since the history was too large to keep. The run with a power loss waits until the run without one holds.

@@ -372,7 +372,7 @@ too little when the delay is in every relay's CPU. [cpu-shortage.md](cpu-shortag
 
 ### On real machines
 
-The [results](../docs/results.md#across-machines) of the valley are from `d556fb3`, 30 s each on hosts of 8 cores. One of
+The [results](results-0.5.0.md#across-machines) of the valley are from `d556fb3`, 30 s each on hosts of 8 cores. One of
 the three runs had its archive nodes on shared hosts. The surviving gateway's protocol thread seemed fully busy, which
 [was wrong](slow-connections.md).
 

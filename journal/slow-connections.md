@@ -35,7 +35,7 @@ The next runs across machines showed two more cases.
 
 ## Across machines afterwards
 
-[Results](../docs/results.md#across-machines) has every run. In the valley, the freezes over 1 s came about 10 s or more after the
+[Results](results-0.5.0.md#across-machines) has every run. In the valley, the freezes over 1 s came about 10 s or more after the
 failure. Those in the 2.5 s run came as the gateway returned, on a host that `up` reported as overloaded. The cameras' numbers
 suggest that most were on one or two recording connections.
 

@@ -12,7 +12,7 @@ cameras are marked as crossing throttled relays. Frames became slower, 193 again
 The limit is that of the start, before the surge and the throttle, so the share of it that the throttled area needs is
 unknown. Compute that first. One gateway still sends 14.6 Gbit/s, since this scenario has no viewer gateways.
 
-**In real time** ([the runs](../docs/results.md#the-valley-against-080)), the steady runs were faster than 0.8.0's, and cameras sent
+**In real time** ([the runs](#the-valley-against-080)), the steady runs were faster than 0.8.0's, and cameras sent
 1.01 times their video instead of 1.21 to 1.28. Relays take as much CPU time as before. The one run that lost 52 CPU seconds shed
 10% of its video, where 0.8.0 shed none with 37 lost. `slow_cpu` is worse too: 0.969 viewable against 0.985. So a CPU shortage
 probably reads as congestion; that was not traced. An earlier comparison, on b70b9c6, lost half of its CPU time to other guests, and
@@ -150,3 +150,17 @@ neither version showed any main video in any of its six runs.
 | 1988 | 1.7 | 4 | 95.0 | 0.727 | 1246 | 4 never decoded, 7 shed | fault (throttle relay:765, throttle relay:856); waiting for airtime (relay:858 was 96% busy for 20 s) |
 | 594 | 1.9 | 3 | 95.0 | 0.727 | 1068 | 4 never decoded, 7 shed | fault (throttle relay:765, throttle relay:950); waiting for airtime (relay:858 was 96% busy for 20 s) |
 | 1782 | 2.7 | 4 | 95.0 | 0.727 | 1914 | 2 late, 1 never decoded, 7 shed | waiting for airtime (relay:1043 was 95% busy for 20 s) |
+
+## The valley against 0.8.0
+
+`ridgeline up scenarios/valley.toml --seed 9131 --duration-s 15`, alternating on one 32-core AMD EPYC guest, in this order.
+The limit for a frame is about 22 ms at p50 and 32 ms at p99.
+
+| version | CPU seconds lost to other guests | viewable; worst 1% | frame p50; p99, ms | airtime | relay cores |
+| --- | --- | --- | --- | --- | --- |
+| 0.8.0 | 37 | 0.997; 0.87 | 319; 768 | 1.52 | 15.9 |
+| 85733d5 | 52 | **0.831; 0.32** | 514; 1,281 | 1.45 | 14.5 |
+| 0.8.0 | 23 | 0.997; 0.90 | 313; 884 | 1.63 | 16.5 |
+| 85733d5 | 1 | 0.9997; 1 | 166; 514 | 1.26 | 16.6 |
+| 0.8.0 | 1 | 0.9993; 1 | 209; 608 | 1.57 | 16.5 |
+| 85733d5 | 1 | 0.9998; 1 | 165; 529 | 1.28 | 17.2 |
