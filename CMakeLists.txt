@@ -11,6 +11,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 option(RIDGELINE_BUILD_TESTS "Build the tests and benchmarks" ON)
+option(RIDGELINE_TESTBED_HOOKS "Let `ridgeline up` and the demo run the node programs" ON)
 option(RIDGELINE_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 
 include(cmake/toolchain.cmake)

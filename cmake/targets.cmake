@@ -7,12 +7,18 @@ function(ridgeline_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# Builds the current directory's sources as ridgeline_<name>, linked to the remaining arguments.
+# Builds the current directory's sources as ridgeline_<name>, linked to the remaining arguments. ONLY FILE... or
+# EXCEPT FILE... at their end selects some of the sources.
 function(ridgeline_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "ONLY;EXCEPT")
+  file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
+  list(REMOVE_ITEM sources ${argument_EXCEPT})
+  if(argument_ONLY)
+    set(sources ${argument_ONLY})
+  endif()
   add_library(ridgeline_${name} STATIC ${sources})
   target_include_directories(ridgeline_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
-  target_link_libraries(ridgeline_${name} PUBLIC ${ARGN})
+  target_link_libraries(ridgeline_${name} PUBLIC ${argument_UNPARSED_ARGUMENTS})
 endfunction()
 
 # Builds the current directory's sources as the GoogleTest program <name>_test.

@@ -8,6 +8,17 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
                       -Wno-array-bounds)
 endif()
 
+if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  # Most tests run only on x86, so ARM computes as that does: with a signed char, and without fused multiply-adds.
+  add_compile_options(-fsigned-char -ffp-contract=off)
+  # GCC otherwise notes each parameter that versions before 10 passed differently.
+  add_compile_options(-Wno-psabi)
+endif()
+if(CMAKE_SIZEOF_VOID_P EQUAL 4)
+  # Debian 12 defaults to files below 2 GiB and dates before 2038.
+  add_compile_definitions(_FILE_OFFSET_BITS=64 _TIME_BITS=64)
+endif()
+
 if(RIDGELINE_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)

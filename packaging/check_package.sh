@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the package from a clone of HEAD, and checks it and `cmake --install` once that clone is deleted.
+# Builds the host's packages from a clone of HEAD, and checks them and `cmake --install` once that clone is deleted.
 # Installs nothing on this system but the tools that it needs.
 set -euo pipefail
 
@@ -38,10 +38,17 @@ git clone --quiet "file://$PWD" "$work_directory/clone"
 cd "$work_directory"
 mv "$(clone/packaging/build_package.sh)" ridgeline.deb
 cmake --install clone/build-package --prefix "$work_directory/prefix" > /dev/null
+clone/packaging/build_node_packages.sh "$(dpkg --print-architecture)" | xargs mv --target-directory=.
 rm -rf clone
 
-lintian --allow-root --fail-on error,warning --tag-display-limit 0 ridgeline.deb
+lintian --allow-root --fail-on error,warning --tag-display-limit 0 ./*.deb
 dpkg-deb --extract ridgeline.deb root
+for role in camera relay; do
+  # A file that both packages have would keep a relay and a camera node from sharing a host.
+  dpkg-deb --fsys-tarfile "ridgeline-$role"_*.deb | tar --extract --keep-old-files --one-top-level=hilltop
+  cmp {root,hilltop}"/usr/lib/systemd/system/ridgeline-$role@.service"
+  "hilltop/usr/bin/ridgeline-$role" --version
+done
 for role in camera relay gateway archive; do
   # These units name programs that exist. The package's differ only in the prefix.
   unit=lib/systemd/system/ridgeline-$role@.service

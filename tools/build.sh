@@ -1,19 +1,22 @@
 # shellcheck shell=bash
 # Functions for ./run and .ci/run. They expect the repository root as the working directory.
 
+# Prints the packages of the given groups in debian-packages.txt, one per line.
+list_packages() {
+  awk -v groups=" $* " 'index(groups, " " $1 " ") && NF == 2 {print $2}' tools/debian-packages.txt
+}
+
 # Installs the missing packages of the given groups in debian-packages.txt.
 install_packages() {
   # On other distributions, CMake names what is missing.
   command -v dpkg-query > /dev/null || return 0
-  local installed group package missing=() privileged=()
+  local installed package missing=() privileged=()
   # A package counts as installed if another provides it, as some builds of nodejs provide npm.
   installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package} ${Provides}\n' |
     sed --quiet 's/^installed / /p' | tr ',\n' '  ')
-  while read -r group package; do
-    if [[ -n $package && " $* " == *" $group "* && $installed != *" $package "* ]]; then
-      missing+=("$package")
-    fi
-  done < tools/debian-packages.txt
+  for package in $(list_packages "$@"); do
+    [[ $installed == *" $package "* ]] || missing+=("$package")
+  done
   ((${#missing[@]} > 0)) || return 0
 
   echo "Installing ${missing[*]}"
@@ -61,6 +64,14 @@ build_target() (
   done
   ninja -C "$directory" -j "$(get_job_count)" "$target" |
     sed --unbuffered --regexp-extended '/^ninja: (Entering directory|no work to do)|Re-checking globbed directories/d'
+)
+
+# Prints the settings of build_target for a Debian package, one per line: Debian's hardening flags.
+list_package_settings() (
+  # Without the flags that name this directory, ccache can share the objects between checkouts.
+  export DEB_BUILD_MAINT_OPTIONS="hardening=+all reproducible=-fixfilepath,-fixdebugpath" DEB_CXXFLAGS_MAINT_STRIP="-g -O2"
+  echo "CMAKE_CXX_FLAGS:STRING=$(dpkg-buildflags --get CPPFLAGS) $(dpkg-buildflags --get CXXFLAGS)"
+  echo "CMAKE_EXE_LINKER_FLAGS:STRING=$(dpkg-buildflags --get LDFLAGS)"
 )
 
 # Usage: install_npm_packages [DIRECTORY]

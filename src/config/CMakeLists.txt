@@ -1,1 +1,1 @@
-ridgeline_add_library(config ridgeline_runtime ridgeline_management ridgeline_mesh ridgeline_archive)
+ridgeline_add_library(config ridgeline_runtime ridgeline_management ridgeline_mesh ridgeline_archive_placement)

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kMaxSleep = 10s;
 
 timespec to_timespec(std::chrono::nanoseconds duration) {
-  return {duration.count() / std::nano::den, duration.count() % std::nano::den};
+  return {.tv_sec = duration.count() / std::nano::den, .tv_nsec = static_cast<long>(duration.count() % std::nano::den)};
 }
 
 }  // namespace

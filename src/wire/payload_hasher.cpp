@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "wire/product_sum.h"
+
 namespace ridgeline {
 namespace {
 
@@ -33,11 +35,11 @@ PayloadHasher::PayloadHasher(const SipHashKey& key) : key_(key) {
 
 std::uint64_t PayloadHasher::compute_digest(ByteView payload) const {
   RIDGELINE_CHECK(payload.size() <= kMaxFrameBytes);
-  __uint128_t sum = 0;
+  ProductSum sum;
   const auto add_pair = [&](std::size_t index, ByteView bytes) {
     WordPair words{};
     std::ranges::copy(bytes, reinterpret_cast<std::uint8_t*>(words.data()));
-    sum += __uint128_t{words[0] + nh_key_[index][0]} * (words[1] + nh_key_[index][1]);
+    sum.add_product(words[0] + nh_key_[index][0], words[1] + nh_key_[index][1]);
   };
   const std::size_t whole_count = payload.size() / sizeof(WordPair);
   for (std::size_t index = 0; index < whole_count; ++index) {
@@ -45,7 +47,7 @@ std::uint64_t PayloadHasher::compute_digest(ByteView payload) const {
   }
   add_pair(whole_count, payload.subspan(whole_count * sizeof(WordPair)));
   // NH separates only inputs of equal size.
-  return hash_words<3>({static_cast<std::uint64_t>(sum), static_cast<std::uint64_t>(sum >> 64), payload.size()}, key_);
+  return hash_words<3>({sum.get_low(), sum.get_high(), payload.size()}, key_);
 }
 
 }  // namespace ridgeline

@@ -1,7 +1,12 @@
 add_library(ridgeline_node_process STATIC node_process.cpp release_process.cpp)
 target_compile_definitions(ridgeline_node_process PRIVATE RIDGELINE_VERSION="${PROJECT_VERSION}"
   RIDGELINE_VERSION_NUMBERS=${PROJECT_VERSION_MAJOR},${PROJECT_VERSION_MINOR},${PROJECT_VERSION_PATCH})
-target_link_libraries(ridgeline_node_process PUBLIC ridgeline_config ridgeline_testbed_node PRIVATE CLI11::CLI11)
+target_link_libraries(ridgeline_node_process PUBLIC ridgeline_config PRIVATE CLI11::CLI11)
+if(RIDGELINE_TESTBED_HOOKS)
+  target_compile_definitions(ridgeline_node_process PRIVATE RIDGELINE_TESTBED_HOOKS)
+  target_link_libraries(ridgeline_node_process PUBLIC ridgeline_testbed_node)
+  set(testbed_libraries testbed_node testbed_model testbed_history media)
+endif()
 
 # Builds ridgeline-<role>, linked to the remaining arguments. `ridgeline up` starts it from its own directory.
 function(ridgeline_add_node_program role)
@@ -15,8 +20,8 @@ if(RIDGELINE_SANITIZE)
 else()
   # A static relay takes a fifth less CPU and 40% less memory; see journal/runtime.md. The archives are named as files,
   # so that their shared dependencies stay off the link line.
-  set(relay_libraries node_process config testbed_node testbed_model testbed_history archive media management mesh wire
-                      runtime power core)
+  set(relay_libraries node_process config ${testbed_libraries} archive_placement management mesh wire runtime power
+                      core)
   list(TRANSFORM relay_libraries PREPEND ridgeline_)
   list(TRANSFORM relay_libraries REPLACE ".+" "$<TARGET_FILE:\\0>" OUTPUT_VARIABLE relay_archives)
   ridgeline_add_node_program(relay -static ${relay_archives} ${SODIUM_STATIC_LDFLAGS} ${XXHASH_STATIC_LDFLAGS})

@@ -13,8 +13,11 @@
 #include "runtime/program.h"
 #include "runtime/radio_loop.h"
 #include "runtime/terminal_text.h"
-#include "testbed/node/testbed_platform.h"
 #include "wire/radio_frame.h"
+
+#ifdef RIDGELINE_TESTBED_HOOKS
+#include "testbed/node/testbed_platform.h"
+#endif
 
 namespace ridgeline {
 namespace {
@@ -25,6 +28,20 @@ constexpr std::array kStopSignals{SIGTERM, SIGINT};
 std::atomic<std::uint32_t> pending_signals;
 
 void record_signal(int signal_number) { pending_signals |= 1U << signal_number; }
+
+#ifdef RIDGELINE_TESTBED_HOOKS
+constexpr int kLastTestbedDescriptor = kControlBlockDescriptor;
+
+std::unique_ptr<Platform> make_testbed_platform(NodeId id, std::size_t slot, const std::filesystem::path& directory) {
+  return std::make_unique<TestbedPlatform>(id, slot, directory, make_recorder_name(id));
+}
+#else
+constexpr int kLastTestbedDescriptor = STDERR_FILENO;
+
+std::unique_ptr<Platform> make_testbed_platform(NodeId, std::size_t, const std::filesystem::path&) {
+  throw ConfigError("--testbed-slot: this program is built without the test bed; use that of the package ridgeline");
+}
+#endif
 
 struct Options {
   std::string config_path;
@@ -71,8 +88,7 @@ NodeProcess::NodeProcess(std::filesystem::path config_path, const NodeConfigText
     file_system_ = make_posix_file_system(config_.data_directory);
   if (config_.has_radio()) transport_.emplace(config_.radio.listen_address, config_.radio.neighbors);
   if (testbed_slot) {
-    platform_ = std::make_unique<TestbedPlatform>(config_.id, *testbed_slot, config_path_.parent_path(),
-                                                  make_recorder_name(config_.id));
+    platform_ = make_testbed_platform(config_.id, *testbed_slot, config_path_.parent_path());
     recent_log_ = std::make_unique<RecentLog>(platform_->get_clock().get_now());
   }
   if (config_.management_key) {
@@ -205,7 +221,7 @@ std::optional<OperationError> NodeProcess::request_restart(const RestartRequest&
 // An exit would strand a node that runs without a supervisor.
 void NodeProcess::restart_process(Node& node) {
   node.stop(platform_->get_clock().get_now());
-  ::close_range((is_in_testbed_ ? kControlBlockDescriptor : STDERR_FILENO) + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  ::close_range((is_in_testbed_ ? kLastTestbedDescriptor : STDERR_FILENO) + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   ::execvp(invocation_.arguments[0], invocation_.arguments);
   log_message(fmt::format("cannot start {}: {}", invocation_.arguments[0], std::generic_category().message(errno)));
   std::_Exit(kExitFailure);
