@@ -135,10 +135,12 @@ void write_frame(asio::ip::tcp::socket& socket, const VideoFrame& frame, std::in
   }
 }
 
-// Serves one running encoder to two sessions. The first falls 3 s behind after its first second, and stays there.
+// Serves two sessions. The first falls 3 s behind after its first second, and stays there. The second shares its
+// encoder, or has `second_frames` from an encoder of its own, which takes 0.8 s to start and then catches up.
 class LaggingCamera {
  public:
-  explicit LaggingCamera(Frames frames) : frames_(std::move(frames)) {
+  explicit LaggingCamera(Frames frames, Frames second_frames = {})
+      : frames_(std::move(frames)), second_frames_(std::move(second_frames)) {
     for (const bool is_lagging : {true, false})
       threads_.emplace_back([this, is_lagging] { serve_session(is_lagging); });
   }
@@ -163,12 +165,16 @@ class LaggingCamera {
     } else {
       join_index_ = static_cast<std::size_t>(to_ticks(read_steady_clock() - start_time_) / kFrameTicks);
     }
+    const bool has_own_encoder = !is_lagging && !second_frames_.empty();
+    if (has_own_encoder) std::this_thread::sleep_for(800ms);
+    const Frames& frames = has_own_encoder ? second_frames_ : frames_;
+    const std::size_t first_index = has_own_encoder ? get_join_index() : 0;
     std::uint16_t sequence_number = 0;
     for (std::size_t index = is_lagging ? 0 : get_join_index();; ++index) {
       const std::int64_t ticks = static_cast<std::int64_t>(index) * kFrameTicks;
       std::this_thread::sleep_for(start_time_ + from_ticks(ticks) + (is_lagging && index >= 30 ? 3s : 0s) -
                                   read_steady_clock());
-      write_frame(socket, frames_[index % frames_.size()].frame, ticks, sequence_number);
+      write_frame(socket, frames[(index - first_index) % frames.size()].frame, ticks, sequence_number);
     }
   } catch (const boost::system::system_error&) {
     has_first_session_ = true;
@@ -176,6 +182,7 @@ class LaggingCamera {
   }
 
   Frames frames_;
+  Frames second_frames_;
   asio::io_context io_context_;
   asio::ip::tcp::acceptor acceptor_{io_context_, {asio::ip::address_v4::loopback(), 0}};
   asio::ip::tcp::endpoint endpoint_ = acceptor_.local_endpoint();
@@ -210,6 +217,30 @@ TEST_F(BacklogTest, SavesTheBacklogOfALateSessionThatItReplaces) {
   ASSERT_LT(index, kFrameCount) << "a frame was repeated, or out of order";
   // The backlog is the 90 frames before the second session. The dates at its end are only as exact as the host.
   for (std::size_t age = 45; age < 90; ++age) EXPECT_TRUE(indexes.contains(camera.get_join_index() - age)) << age;
+}
+
+TEST_F(BacklogTest, KeepsTheFirstGopOfAReplacementWithItsOwnEncoder) {
+  constexpr std::size_t kFrameCount = 900;
+  encode_video("first.mp4", kH264, kFrameCount);
+  encode_video("second.mp4", kH264 + " -g 60 -qp 40", kFrameCount);
+  const Frames second_frames = read_file_frames("second.mp4", kFrameCount);
+  const LaggingCamera camera(read_file_frames("first.mp4", kFrameCount), second_frames);
+  const auto source = open_source({.location = camera.get_url(), .stall_timeout = kTestTimeout});
+  std::optional<std::ptrdiff_t> first_index;
+  const auto find_second_session = [&] {
+    while (!first_index) {
+      const std::optional<CapturedFrame> captured = source->read_frame(read_steady_clock());
+      if (!captured) return false;
+      const auto match = std::ranges::find_if(second_frames, [&](const CapturedFrame& other) {
+        return other.frame.is_keyframe && std::ranges::equal(other.frame.data.view(), captured->frame.data.view());
+      });
+      if (match != second_frames.end()) first_index = match - second_frames.begin();
+    }
+    return true;
+  };
+  ASSERT_TRUE(wait_until([&] { return find_second_session() || camera.get_join_index() > 0; }));
+  ASSERT_TRUE(wait_until(find_second_session));
+  EXPECT_EQ(first_index, 0);
 }
 
 // Starts each session slowly, so that the client asks for its clock. After a repeated PLAY it sends every frame twice.

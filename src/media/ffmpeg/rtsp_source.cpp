@@ -177,7 +177,7 @@ class RtspSource final : public VideoSource {
       return;
     standby_ = std::make_unique<StandbySession>(make_session_opener(/*is_second_session=*/true));
     const MonotonicTime deadline = read_steady_clock() + 2 * clock.get_delay() + kDrainTimeout;
-    while (clock.estimate_next_capture_time() < standby_->get_keyframe_time() && !standby_->has_ended() &&
+    while (clock.estimate_next_capture_time() < standby_->get_handover_time() && !standby_->has_ended() &&
            read_steady_clock() < deadline) {
       receive_input();
     }

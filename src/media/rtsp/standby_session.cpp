@@ -6,6 +6,10 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t kMaxRecordedBytes = std::size_t{32} << 20;
+// If both sessions share an encoder, an overlap is removed exactly, whereas a shortfall is lost.
+constexpr Duration kOverlap = 50ms;
+// A keyframe from this long before the request is cached, and so from a shared encoder.
+constexpr Duration kMinCachedAge = 200ms;
 
 }  // namespace
 
@@ -22,6 +26,8 @@ StandbySession::Recording StandbySession::record_session(std::unique_ptr<IngestS
   const SessionDescription& description = session->get_rtsp_session().get_description();
   RtpDepacketizer depacketizer(description.codec, description.payload_type);
   std::vector<RecordedInput> inputs;
+  std::optional<AccessUnit> keyframe;
+  MonotonicTime capture_time = kNever;
   for (std::size_t size_bytes = 0; !is_finishing_ && size_bytes < kMaxRecordedBytes;) {
     const RtspSession::Input input = session->read_input();
     RecordedInput& recorded = inputs.emplace_back(RecordedInput{read_steady_clock(), input});
@@ -36,7 +42,15 @@ StandbySession::Recording StandbySession::record_session(std::unique_ptr<IngestS
     size_bytes += sizeof(recorded) + recorded.packet.size();
     while (const std::optional<AccessUnit> unit = depacketizer.pop_access_unit()) {
       session->record_picture();
-      if (get_keyframe_time() == kNever && is_start_point(*unit)) keyframe_time_ = unit->arrival_time;
+      if (!keyframe && is_start_point(*unit)) keyframe = unit;
+      if (!keyframe) continue;
+      // An encoder that starts late catches up, and each frame's arrival bounds the keyframe's capture time.
+      const std::chrono::duration<double> offset(
+          static_cast<double>(unit->presentation_ticks - keyframe->presentation_ticks) /
+          static_cast<double>(description.ticks_per_second));
+      capture_time = std::min(capture_time, unit->arrival_time - std::chrono::duration_cast<Duration>(offset));
+      const bool is_cached = capture_time + kMinCachedAge < request_time_;
+      handover_time_ = is_cached ? keyframe->arrival_time : std::min(keyframe->arrival_time, capture_time + kOverlap);
     }
   }
   return {std::move(session), std::move(inputs)};

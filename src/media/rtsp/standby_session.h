@@ -29,8 +29,8 @@ class StandbySession {
   explicit StandbySession(std::function<std::unique_ptr<IngestSession>()> open_session);
   ~StandbySession() { is_finishing_ = true; }
 
-  // When the first keyframe arrived, or kNever.
-  [[nodiscard]] MonotonicTime get_keyframe_time() const { return keyframe_time_; }
+  // The capture time at which this session takes over, or kNever before its first keyframe. Later frames can lower it.
+  [[nodiscard]] MonotonicTime get_handover_time() const { return handover_time_; }
   // Whether the session has failed, or the recording has reached its size limit.
   [[nodiscard]] bool has_ended() const { return recording_.wait_for(0s) == std::future_status::ready; }
   // Waits until the session is open. Throws what it has thrown. May be called once.
@@ -39,8 +39,9 @@ class StandbySession {
  private:
   Recording record_session(std::unique_ptr<IngestSession> session);
 
+  const MonotonicTime request_time_ = read_steady_clock();
   std::atomic<bool> is_finishing_ = false;
-  std::atomic<MonotonicTime> keyframe_time_ = kNever;
+  std::atomic<MonotonicTime> handover_time_ = kNever;
   // Declared last, because its destructor waits for the thread.
   std::future<Recording> recording_;
 };
