@@ -64,5 +64,5 @@ states were generated. Headless Chromium without a GPU, two runs, at a load aver
 - A faulty detector can fill the 500 alarms. Then only cameras without an alarm can raise one, and Prometheus reports the refusals. The console has not
   been measured with the 3,000 alarms that 2,500 cameras can then reach.
 - Each confirmed incident leaves a hold, of at most 10,000, and each change of a hold lists all. A state must release old ones every year or so.
-- `ridgeline restore` does not import the table. Groups and pins still use `records.json`, and holds their own messages; both could move to the table.
+- Groups and pins still use `records.json`, and holds their own messages; both could move to the table.
 - A link names one gateway, so it fails to open while that is down, unless a proxy stands before them.

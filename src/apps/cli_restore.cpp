@@ -65,6 +65,7 @@ int print_result(const BackupImporter::Counts& counts) {
   fmt::print("restored {} blocks ({:.1f} MB) and {} holds or releases; the node already had {} blocks\n",
              counts.restored_blocks, static_cast<double>(counts.restored_bytes) / 1e6, counts.hold_changes,
              counts.present_blocks);
+  if (counts.table_changes > 0) fmt::print("restored {} records of incidents and logouts\n", counts.table_changes);
   if (counts.expired_bytes > 0) {
     fmt::print("{:.1f} MB were beyond the node's retention_days or quota_mib, and have been deleted\n",
                static_cast<double>(counts.expired_bytes) / 1e6);
@@ -82,6 +83,7 @@ int print_result(const BackupImporter::Counts& counts) {
                   fmt::format("{} blocks for which the node has other content", counts.conflicting_blocks));
   report_omission(counts.has_damaged_holds,
                   "the holds of a damaged file; add them again before the node starts to delete");
+  report_omission(counts.has_damaged_table, "the incidents behind the first damage in the file \"table\"");
   return exit_status;
 }
 
@@ -114,7 +116,7 @@ int restore_backup(RestoreOptions options) {
   return print_result(importer.get_counts());
 }
 
-const Subcommand kRestore("restore", "Add a backup's footage and holds to a stopped archive node", [](CLI::App& app) {
+const Subcommand kRestore("restore", "Add a backup's content to a stopped archive node", [](CLI::App& app) {
   auto options = std::make_shared<RestoreOptions>();
   app.add_option("CONFIG", options->config_path, "The archive node's node.toml")->required();
   app.add_option("BACKUP", options->backup_directories, "A copy of the directories of an archive node, of any version")

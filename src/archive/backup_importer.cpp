@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/error.h"
+#include "replication/replicated_table.h"
 
 namespace ridgeline::archive {
 namespace {
@@ -31,6 +32,7 @@ BackupImporter::BackupImporter(const NodeContext& context, const ArchiveConfig& 
   }
   // First, so that retention spares the held footage.
   import_holds(backup);
+  import_table(backup);
 }
 
 void BackupImporter::list_backup_files(std::span<const Disk> backup) {
@@ -79,6 +81,22 @@ void BackupImporter::import_holds(std::span<const Disk> backup) {
   }
   if (const std::optional<SharedBytes> content = holds.take_changes())
     HoldStore::write_file(files_.get_disks().get_file_system(kDataDirectory), *content);
+}
+
+void BackupImporter::import_table(std::span<const Disk> backup) {
+  FileSystem& data_directory = files_.get_disks().get_file_system(kDataDirectory);
+  ReplicatedTable table({}, [this](const TableRecordPointer& /*record*/) { ++counts_.table_changes; });
+  table.load_file(read_table_file(data_directory));
+  counts_.table_changes = 0;
+  for (const Disk& directory : backup) {
+    if (std::ranges::count(directory.file_system->list_files(), kTableFileName) == 0) continue;
+    TableFile file = read_table_file(*directory.file_system);
+    counts_.has_damaged_table = counts_.has_damaged_table || !file.is_intact;
+    table.put_records(std::move(file.records));
+  }
+  const std::optional<TableWrite> write = table.take_write();
+  if (write && !write_table_file(data_directory, *write))
+    throw std::runtime_error(fmt::format("cannot write the node's file \"{}\"", kTableFileName));
 }
 
 MonotonicTime BackupImporter::poll(MonotonicTime now) {

@@ -6,9 +6,9 @@
 
 namespace ridgeline::archive {
 
-// Adds the footage and holds of a backup to a stopped node's storage. Blocks go through the log like any others, so an
-// interruption leaves a valid directory, and a repetition adds only what is still missing. The backup is only read, and
-// its index is ignored.
+// Adds the footage, holds and incidents of a backup to a stopped node's storage. Blocks go through the log like any
+// others, so an interruption leaves a valid directory, and a repetition adds only what is still missing. The backup is
+// only read, and its index is ignored.
 class BackupImporter {
  public:
   struct Counts {
@@ -24,6 +24,9 @@ class BackupImporter {
     // New holds and releases.
     std::uint64_t hold_changes = 0;
     bool has_damaged_holds = false;
+    // New records of incidents, links and logouts.
+    std::uint64_t table_changes = 0;
+    bool has_damaged_table = false;
     // Deleted meanwhile by the node's retention period or quota.
     std::uint64_t expired_bytes = 0;
     std::size_t remaining_files = 0;
@@ -47,6 +50,7 @@ class BackupImporter {
 
   void list_backup_files(std::span<const Disk> backup);
   void import_holds(std::span<const Disk> backup);
+  void import_table(std::span<const Disk> backup);
   SharedBytes read_backup_bytes(std::uint64_t offset, std::size_t size_bytes);
   void import_next_record(StorageTime now);
   void import_block(RecordEntry entry, StorageTime now);

@@ -8,7 +8,6 @@ namespace ridgeline::archive {
 namespace {
 
 constexpr Duration kRetryDelay = 10s;
-constexpr Duration kExpiryInterval = 1s;
 
 struct EndedSession {
   std::string token_hash;
@@ -45,10 +44,9 @@ void TableStore::load_file() {
 }
 
 MonotonicTime TableStore::save_changes(MonotonicTime now) {
-  if (now >= next_expiry_time_ && context_.wall_clock != nullptr) {
-    next_expiry_time_ = now + kExpiryInterval;
-    table_.remove_expired_records(context_.wall_clock->get_utc(now));
-  }
+  // One clock that is ahead must not delete records.
+  if (context_.wall_clock != nullptr)
+    table_.remove_expired_records(std::min(table_.get_announced_time(), context_.wall_clock->get_utc(now)));
   if (write_ && write_->is_done) {
     const bool is_durable = std::exchange(write_, nullptr)->result.value_or(false);
     table_.finish_write(is_durable);

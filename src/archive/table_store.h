@@ -24,7 +24,6 @@ class TableStore {
   ReplicatedTable table_;
   DiskTaskPointer<bool> write_;
   MonotonicTime retry_time_ = kDistantPast;
-  MonotonicTime next_expiry_time_ = kDistantPast;
 };
 
 }  // namespace ridgeline::archive

@@ -12,6 +12,7 @@ constexpr std::size_t kMaxSaveCount = 4096;
 constexpr std::size_t kMaxPendingAckCount = 4096;
 // The file is replaced once it has this many outdated records, and as many as current ones.
 constexpr std::size_t kMinOutdatedCount = 1000;
+constexpr Duration kAnnouncementInterval = 1min;
 
 std::int64_t get_expiry_day(const TableRecord& record) {
   return std::chrono::floor<std::chrono::days>(record.expiry.time_since_epoch()).count();
@@ -49,6 +50,8 @@ bool ReplicatedTable::handle_message(NodeId sender, const Message& message) {
       pending_acks_.emplace_back(sender, update->save_id);
   } else if (const auto* ack = std::get_if<TableAck>(&*parsed)) {
     count_copy(ack->save_id);
+  } else if (const auto* time = std::get_if<TableTime>(&*parsed)) {
+    announced_time_ = time->utc;
   } else {
     handle_digest(sender, std::get<TableDigest>(*parsed));
   }
@@ -74,6 +77,14 @@ void ReplicatedTable::remove_expired_records(UtcTime utc) {
     const TableRecordPointer oldest = *buckets_.begin()->second.records.begin();
     if (oldest->expiry >= utc) break;
     erase_record(oldest);
+  }
+}
+
+void ReplicatedTable::announce_time(UtcTime utc) {
+  if (std::chrono::abs(utc - announced_time_) < kAnnouncementInterval) return;
+  announced_time_ = utc;
+  for (const NodeId node : nodes_) {
+    if (node.role == Role::kArchive) send_(node, encode_table_message(TableTime{utc}));
   }
 }
 

@@ -35,6 +35,10 @@ class ReplicatedTable {
   // never. The records must fit into one message.
   void save_records(std::vector<TableRecord> records, int copy_count, std::function<void()> on_saved);
   void remove_expired_records(UtcTime utc);
+  // Tells the archive nodes a confirmed time, at most once a minute.
+  void announce_time(UtcTime utc);
+  // The last time that a gateway has announced.
+  [[nodiscard]] UtcTime get_announced_time() const { return announced_time_; }
 
   // Empty if there is nothing to write, or until finish_write() has been called for the previous one.
   std::optional<TableWrite> take_write();
@@ -74,6 +78,8 @@ class ReplicatedTable {
   // By BucketHash::day.
   std::map<std::int64_t, Bucket> buckets_;
   UtcTime expiry_limit_ = UtcTime::min();
+  // Sent by a gateway, and received by an archive node.
+  UtcTime announced_time_;
 
   std::uint64_t last_save_id_;
   std::map<std::uint64_t, Save> saves_;

@@ -10,14 +10,9 @@
 #include "replication/table_messages.h"
 
 namespace ridgeline {
-namespace {
-
-constexpr const char* kFileName = "table";
-
-}  // namespace
 
 TableFile read_table_file(FileSystem& file_system) try {
-  const std::unique_ptr<File> file = file_system.open_existing_file(kFileName);
+  const std::unique_ptr<File> file = file_system.open_existing_file(kTableFileName);
   const SharedBytes content = file->read(0, file->get_size());
   TableFile table;
   for (ByteReader reader(content.view()); reader.get_remaining_size() > 0;) {
@@ -44,8 +39,8 @@ bool write_table_file(FileSystem& file_system, const TableWrite& write) try {
     writer.write_bytes(message.header);
   }
   const SharedBytes content(std::move(bytes));
-  if (write.replaces_file) return replace_state_file(file_system, kFileName, content);
-  const std::unique_ptr<File> file = file_system.open_file(kFileName);
+  if (write.replaces_file) return replace_state_file(file_system, kTableFileName, content);
+  const std::unique_ptr<File> file = file_system.open_file(kTableFileName);
   // The file has been deleted, so it lacks the earlier records.
   if (file->get_size() == 0) return false;
   file->append({&content, 1});

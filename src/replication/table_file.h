@@ -6,6 +6,8 @@
 
 namespace ridgeline {
 
+inline constexpr const char* kTableFileName = "table";
+
 struct TableFile {
   std::vector<TableRecord> records;
   // False if the file is absent, unreadable, torn or damaged. It must then be replaced before an append.

@@ -34,7 +34,12 @@ struct TableDigest {
   bool is_reply = false;
 };
 
-using TableMessage = std::variant<TableUpdate, TableAck, TableDigest>;
+// From a gateway whose clock a majority has confirmed, to an archive node.
+struct TableTime {
+  UtcTime utc;
+};
+
+using TableMessage = std::variant<TableUpdate, TableAck, TableDigest, TableTime>;
 
 Message encode_table_message(const TableMessage& message);
 // Empty if `message` is malformed, or has another version or type.

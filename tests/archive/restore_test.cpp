@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive_cluster.h"
+#include "replication/table_file.h"
 #include "runtime/text_file.h"
 #include "support/temporary_directory.h"
 
@@ -135,6 +136,26 @@ TEST_F(ArchiveRestore, BringsBackExpiredFootageOnlyUnderAHold) {
   cluster.run_for(20s);
   EXPECT_THAT(read_sequences(0), IsEmpty());
   EXPECT_EQ(read_sequences(1), make_sequences(0, 20));
+}
+
+TEST_F(ArchiveRestore, AddsTheIncidentRecordsThatTheNodeLacks) {
+  const auto write_table = [](FileSystem& file_system, const std::map<std::string, std::uint64_t>& versions) {
+    TableWrite write{.replaces_file = true};
+    for (const auto& [key, version] : versions)
+      write.records.push_back(std::make_shared<TableRecord>(TableRecord{key, version, "", kStartUtc + 24h}));
+    ASSERT_TRUE(write_table_file(file_system, write));
+  };
+  cluster.store_blocks(0, 0, 1);
+  take_backup();
+  write_table(backup, {{"lost", 1}, {"changed", 1}});
+  write_table(disk, {{"changed", 2}, {"new", 1}});
+  EXPECT_EQ(restore_and_start().table_changes, 1);
+  EXPECT_EQ(restore_and_start().table_changes, 0);
+  std::map<std::string, std::uint64_t> versions;
+  for (const TableRecord& record : read_table_file(disk).records) versions[record.key] = record.version;
+  EXPECT_EQ(versions, (std::map<std::string, std::uint64_t>{{"changed", 2}, {"lost", 1}, {"new", 1}}));
+  replace_backup_file(kTableFileName, Bytes(20, 1));
+  EXPECT_TRUE(restore_and_start().has_damaged_table);
 }
 
 TEST_F(ArchiveRestore, ReplacesADamagedCopyAndKeepsAConflictingOne) {

@@ -22,9 +22,13 @@ class TableStoreTest : public testing::Test, private WiredNetwork, private WallC
     store.load_file();
     for (const NodeId gateway : {kFirstGateway, kSecondGateway})
       store.handle_message(gateway, encode_table_message(TableDigest{}));
-    store.save_changes(now);
+    announce_time(store);
   }
 
+  void announce_time(TableStore& receiver) const {
+    receiver.handle_message(kFirstGateway, encode_table_message(TableTime{kUtc + now.time_since_epoch()}));
+    receiver.save_changes(now);
+  }
   void report_records(std::vector<TableRecord> records) {
     ASSERT_TRUE(store.handle_message(kFirstGateway, encode_table_message(TableUpdate{std::move(records)})));
     while (store.save_changes(now) == now) continue;
@@ -35,11 +39,13 @@ class TableStoreTest : public testing::Test, private WiredNetwork, private WallC
     TableStore restarted(context);
     restarted.load_file();
     restarted.save_changes(now);
+    announce_time(restarted);
     restarted.handle_message(kSecondGateway, encode_table_message(TableDigest{}));
     return sent_keys[kSecondGateway];
   }
 
   MonotonicTime now;
+  Duration clock_error{};
   SimulatedFileSystem disk;
   NodeContext context{.network = this, .file_system = &disk, .wall_clock = this};
   TableStore store{context};
@@ -55,7 +61,9 @@ class TableStoreTest : public testing::Test, private WiredNetwork, private WallC
     }
   }
   [[nodiscard]] std::size_t get_backlog_bytes(NodeId /*peer*/) const override { return 0; }
-  [[nodiscard]] UtcTime get_utc(MonotonicTime time) const override { return kUtc + time.time_since_epoch(); }
+  [[nodiscard]] UtcTime get_utc(MonotonicTime time) const override {
+    return kUtc + time.time_since_epoch() + clock_error;
+  }
 };
 
 TEST_F(TableStoreTest, ForwardsEachUnexpiredRecordOnceToTheOtherGateways) {
@@ -71,6 +79,15 @@ TEST_F(TableStoreTest, KeepsRecordsAcrossARestartUntilTheyExpire) {
   EXPECT_THAT(list_saved_keys(), ElementsAre("first", "second"));
   now += 2h;
   EXPECT_THAT(list_saved_keys(), ElementsAre("second"));
+}
+
+TEST_F(TableStoreTest, KeepsRecordsUnlessBothClocksHavePassedTheirExpiry) {
+  report_records({{.key = "first", .expiry = kUtc + 1h}});
+  clock_error = 240h;
+  EXPECT_THAT(list_saved_keys(), ElementsAre("first"));
+  now += 240h;
+  clock_error = -240h;
+  EXPECT_THAT(list_saved_keys(), ElementsAre("first"));
 }
 
 TEST_F(TableStoreTest, IgnoresADamagedFile) {

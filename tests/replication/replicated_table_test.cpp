@@ -156,5 +156,21 @@ TEST(ReplicatedTable, FileIsCompactedAndRepairedAfterATornAppend) {
   EXPECT_EQ(replica.versions, (std::map<std::string, std::uint64_t>{{"key", 2500}, {"later", 1}}));
 }
 
+TEST(TableTime, IsAnnouncedOnlyToArchiveNodesAndOnceAMinute) {
+  ReplicatedTable archive([](NodeId /*node*/, const Message& /*message*/) {}, {});
+  std::vector<NodeId> receivers;
+  ReplicatedTable gateway(
+      [&](NodeId node, const Message& message) {
+        receivers.push_back(node);
+        archive.handle_message({Role::kGateway, 0}, message);
+      },
+      {});
+  for (const Role role : {Role::kGateway, Role::kArchive}) gateway.synchronize_node({role, 1});
+  receivers.clear();
+  for (const Duration offset : {0s, 59s, 60s, 61s}) gateway.announce_time(kExpiry + offset);
+  EXPECT_EQ(receivers, std::vector(2, NodeId{Role::kArchive, 1}));
+  EXPECT_EQ(archive.get_announced_time(), kExpiry + 60s);
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -57,6 +57,7 @@ void GatewayTable::poll(const HealthSnapshot& health, std::optional<UtcTime> con
   is_disconnected_ = copy_count_ > 1 && peer_count + archive_count == 0;
   if (confirmed_utc) {
     table_.remove_expired_records(*confirmed_utc);
+    table_.announce_time(*confirmed_utc);
     expiry_limit_ = *confirmed_utc;
   }
   start_write();
