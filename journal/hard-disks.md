@@ -13,7 +13,7 @@ On a model of a 12-disk array behind a 30-day index, with 75 MB/s arriving, that
 ## Results
 
 `bench/archive/measure_disks.py`, through a real gateway's HTTP API, on the model of `disk_model.h`. The first column is from the
-earlier measurement of 0.8.0, on its best array. The others are on twelve plain disks and an SSD. The quiet host had 32 idle cores (074b39c, three runs).
+earlier measurement of 0.8.0, on its best array. The others are on twelve plain disks and an SSD. The quiet host had 32 idle cores (074b39c, three runs; c9c022c for the seek, on 9 days of footage, and for both refills, which ran side by side on 2 days).
 The busy one had a load of 45 to 230 (three runs unless stated). **No physical hard disk was used.**
 
 | with 30 days stored | 0.8.0 | limit | target | quiet host | busy host |
@@ -21,24 +21,27 @@ The busy one had a load of 45 to 230 (three runs unless stated). **No physical h
 | Saved; p99 to saved, steady | 76% without a cache | | 100% | 100% | 100%; 16 ms, and **84** beside another benchmark (2 runs) |
 | p99 during seeks, snapshots, time-lapses and exports | up to 3.7 s | | 50 ms | 12–18 ms | 15–39 ms, and **52–77** in 3 of 6 bursts of 50 snapshots |
 | p99 during a timeline with a cold index | 3 s | | 50 ms | 12–18 ms | 14–21 ms |
-| p99 while a dead disk's rows are dropped; during its refill | | | 50 ms | | 21 ms; 20–21 ms (1 run) |
-| p99 during a node's refill | | | 50 ms | | 39–50 ms in four windows, **55 and 72** in two |
-| Seek, median | 0.2 s | 0.02 s | 0.06 s | | 43–51 ms |
+| p99 while a dead disk's rows are dropped; during its refill | | | 50 ms | 13–14 ms; 14–18 ms | 21 ms; 20–21 ms (1 run) |
+| p99 during a node's refill | | | 50 ms | 18–46 ms in six windows | 39–50 ms in four windows, **55 and 72** in two |
+| Seek, median | 0.2 s | 0.02 s | 0.06 s | 37–39 ms | 43–51 ms |
 | One moment of 50 cameras | 6 s | 0.07 s | 0.7 s | 0.18–0.20 s | 0.45, 0.54 and **1.0** s |
 | One moment of 400 | 60 s | 0.6 s | 4 s | 1.28–1.35 s | 1.9–3.6 s |
 | 24 h or 7-day time-lapse; its first byte | 62–90 s | 1 s | 3 s; 0.3 s | 0.90–1.08 s; 0.08–0.10 s | 0.84–1.05 s; 0.09–0.15 s |
 | 6 h export, 3.6 GB (4.1 GB before) | 87–126 s | 3.3 s | 15 s | 5.5–5.7 s | 9.2–9.6 s |
 | Eight exports | 76–82 MB/s | 1,200 MB/s | | 902–933 MB/s | 471–788 MB/s (5 runs) |
 | Reconciled after a cold boot of one node; of all | 25 min; 16 min | 2 s | 30 s | 8.5–9.5 s; 18.4–18.8 s | 8.3 s; 6.9–8.7 s (2 runs) |
-| Refill of a disk, from the rate over 90 s | 28 h | | 30 h | | 16–19 h (1 run) |
-| Refill of a node, from the rate over 90 s on 2 days of footage | 11–17 days | 1.9 days | 3 days | | 1.7–2.4 days twice; **4–11** beside another benchmark |
+| Refill of a disk, from the rate over 90 s | 28 h | | 30 h | 17 h (268–272 MB/s) | 16–19 h (1 run) |
+| Refill of a node, from the rate over 90 s on 2 days of footage | 11–17 days | 1.9 days | 3 days | 2.0, 2.8 and 1.9 days (1,119, 793 and 1,762 MB/s; the last is capped by 10 Gbit/s) | 1.7–2.4 days twice; **4–11** beside another benchmark |
 
 When all three nodes restart, blocks wait 2.4 to 2.8 s.
 
 **Power loss on real machines** (da1e2c6, one run). Does a block that was confirmed as saved survive the loss of unsynced writes? Three hosts, capped at 60 MiB/s
 and 600 operations a second, each had a data directory and four footage directories on one virtual disk. `archive_durability` recorded 6.4 MB/s on a fourth, without
 cameras, whose backfill could hide a loss. 16 power losses hit each node and all three, also during the refill of a disk, of a node, and after the loss of a data directory.
-All 43,200 saved blocks were intact, through the quorum and on each node alone. With `fsync` disabled as a control, 3,165 of 6,400 were missing. It predates the keyframe lists.
+All 43,200 saved blocks were intact, through the quorum and on each node alone. With `fsync` disabled as a control, 3,165 of 6,400 were missing.
+
+The repetition with index version 6 (03ac957, one run, the same hosts and caps) had 12 power losses in 300 s, six of them on all nodes. One node was emptied, and had not refilled when the second lost
+its data directory and the third a footage disk with 392 MB. All 48,000 saved blocks were intact, through the quorum and on each node alone.
 
 `simulate scenarios/hard_disks.toml`, one run: viewable and saved ratios of 1, and 15 ms to saved at p99 (228 ms at most), beside 5,974 seeks.
 At its end, the node that had lost power was still indexing, since the simulator keeps no index file.
