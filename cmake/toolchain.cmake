@@ -17,6 +17,8 @@ endif()
 if(CMAKE_SIZEOF_VOID_P EQUAL 4)
   # Debian 12 defaults to files below 2 GiB and dates before 2038.
   add_compile_definitions(_FILE_OFFSET_BITS=64 _TIME_BITS=64)
+  # glibc 2.36's fortified ppoll() reads a 32-bit timespec even so, and a relay would never sleep.
+  add_compile_options(-U_FORTIFY_SOURCE)
 endif()
 
 if(RIDGELINE_SANITIZE)

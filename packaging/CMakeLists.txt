@@ -54,10 +54,16 @@ foreach(role camera relay gateway archive)
   if(role STREQUAL "camera")
     set(proc_subset all)
   endif()
+  # Debian 12's ISA-L for arm64 has text relocations, so the loader must write to its code.
+  set(denies_write_execute yes)
+  if(CMAKE_SYSTEM_PROCESSOR STREQUAL "aarch64" AND role MATCHES "camera|gateway")
+    set(denies_write_execute no)
+  endif()
   # The program's path depends on the prefix, which `cmake --install --prefix` may still change.
   install(CODE "
     set(role ${role})
     set(proc_subset ${proc_subset})
+    set(denies_write_execute ${denies_write_execute})
     set(capabilities \"${capabilities}\")
     configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/systemd/node.service.in\"
                    \"${CMAKE_CURRENT_BINARY_DIR}/ridgeline-${role}@.service\" @ONLY)" COMPONENT ${role})

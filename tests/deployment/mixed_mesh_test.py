@@ -73,7 +73,7 @@ class MixedMesh(Installation):
             program = BINARY_DIRECTORY / f"ridgeline-{role}"
             if architecture:
                 # A node restarts by running its argv[0], which must therefore start QEMU.
-                program = self.write_script(site, f'exec {EMULATORS[architecture]} -0 "$0" '
+                program = self.write_script(site, f'exec {EMULATORS[architecture]} -0 "$0" -d strace -D {site}.strace '
                                             f'-L "{ROOT}/build-{architecture}/sysroot" '
                                             f'"{ROOT}/dist/programs/{architecture}/{program.name}" "$@"')
             self.start_process(site, program, Path("hosts", self.nodes[site]["directory"], "node.toml"))
@@ -89,6 +89,9 @@ class MixedMesh(Installation):
 
     def count_starts(self, site):
         return self.get_log_path(site).read_text().count("starting version")
+
+    def count_system_calls(self, site):
+        return Path(f"{site}.strace").read_bytes().count(b"\n")
 
     def wait_until_live(self, *sites):
         wait_until(lambda: all(self.get_camera(site).get("live") for site in sites), f"{sites} are live")
@@ -141,6 +144,13 @@ class MixedMeshTest(unittest.TestCase):
             start_count = mesh.count_starts(site)
             mesh.run_operation("node", "restart", site)
             wait_until(lambda: mesh.count_starts(site) > start_count, f"{site} has restarted")
+
+    def test_the_32_bit_relay_sleeps_between_packets(self):
+        # With a timeout in the wrong layout, ppoll() returns at once, and the video still arrives.
+        count_calls = self.mesh.count_system_calls
+        first_counts = {site: count_calls(site) for site in ("R32", "R64")}
+        wait_until(lambda: count_calls("R64") > first_counts["R64"] + 5000, "R64 has forwarded more video")
+        self.assertLess(count_calls("R32") - first_counts["R32"], 3 * (count_calls("R64") - first_counts["R64"]))
 
     def test_every_node_verifies_and_applies_new_files(self):
         self.assertIn("step 3 of 3", self.mesh.run_operation("apply", "sites.csv", "output", "--rotate-mesh-key"))
