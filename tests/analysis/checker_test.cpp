@@ -692,6 +692,12 @@ TEST_F(CheckerTest, LateSourceExcusesAGapWhileItLasts) {
   expect_violations({{"slow_reroute", 1}});
 }
 
+TEST_F(CheckerTest, ARestartThatTheProductOrdersExcusesNoGap) {
+  lose_blocks(kFirstRecorder, 0, 8, 17);
+  add_fault(8s, "restart", "camera:0");
+  expect_violations({{"slow_reroute", 1}});
+}
+
 TEST_F(CheckerTest, OneCopyIsAQuorumOnlyOfOneArchiveNode) {
   remove_events({{"event", "durable"}, {"archive", 1}, {"block", get_block_number(8)}});
   update_events({{"event", "interval"}}, {{"archive_count", 2}});

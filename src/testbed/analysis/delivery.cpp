@@ -12,7 +12,10 @@ bool stops_node(std::string_view action) {
          action == "restart";
 }
 
-bool interrupts_capture(std::string_view action) { return stops_node(action) || action == "slow_source"; }
+// The product orders a `restart` itself, so the picture must be back in time.
+bool excuses_gap(std::string_view action) {
+  return (stops_node(action) && action != "restart") || action == "slow_source";
+}
 
 std::size_t find_first_index(const StreamHistory& stream, const Subscription& subscription) {
   const auto first_block = std::ranges::lower_bound(stream.captured, subscription.period.start, {},
@@ -154,8 +157,7 @@ std::vector<Gap> find_gaps(const History& history, CameraId camera_id, std::vect
     window = window.intersect({stream.captured.front().capture.time, stream.captured.back().capture.get_period().end});
   }
   std::vector<Period> excluded = std::move(covered_periods);
-  std::ranges::copy(find_fault_periods(history, {Role::kCamera, camera_id}, interrupts_capture),
-                    std::back_inserter(excluded));
+  std::ranges::copy(find_fault_periods(history, {Role::kCamera, camera_id}, excuses_gap), std::back_inserter(excluded));
   std::ranges::copy(camera.unreachable_periods, std::back_inserter(excluded));
 
   std::vector<Gap> gaps;
