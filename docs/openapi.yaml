@@ -1510,7 +1510,7 @@ components:
             properties:
               node: {$ref: "#/components/schemas/Node"}
               site_id: {$ref: "#/components/schemas/SiteId"}
-              state: {type: string, enum: [updating, unreachable, reverted, refused, unmanaged, skipped]}
+              state: {type: string, enum: [updating, unreachable, lost, reverted, refused, unmanaged, skipped]}
               reason: {type: string}
     SiteId: {type: string, description: "The id in the site list, such as R9, or else the node."}
     Steering:
@@ -1565,6 +1565,7 @@ components:
       type: object
       properties:
         time: {$ref: "#/components/schemas/Time"}
+        node: {$ref: "#/components/schemas/Node"}
         ready: {type: boolean}
         radio_working: {type: boolean}
         isolated: {type: boolean, description: The gateway has too slow a wired link or reaches neither a majority of the gateways nor one of the archive nodes.}

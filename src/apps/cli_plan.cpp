@@ -46,9 +46,10 @@ nlohmann::ordered_json make_actions_json(const ProvisionResult& result) {
 }
 
 int run_provision(const ProvisionOptions& options, bool prints_json) {
+  RegistryPreloader preloader(options.output_directory);
   Plan plan = options.load_provisioned_plan();
   const std::string inputs = describe_inputs(plan);
-  const ProvisionResult result = options.provision_plan(std::move(plan), options.changes);
+  const ProvisionResult result = options.provision_plan(std::move(plan), options.changes, preloader);
   if (prints_json) {
     print_json(make_actions_json(result));
   } else {

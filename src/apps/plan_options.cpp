@@ -67,9 +67,11 @@ Plan ProvisionOptions::load_provisioned_plan() const {
   return plan;
 }
 
-ProvisionResult ProvisionOptions::provision_plan(Plan plan, const RegistryChanges& registry_changes) const {
-  return provision_nodes(std::move(plan), output_directory, registry_changes,
-                         [&] { return fetch_reconciled_disks(output_directory); });
+ProvisionResult ProvisionOptions::provision_plan(Plan plan, const RegistryChanges& registry_changes,
+                                                 RegistryPreloader& preloader) const {
+  return provision_nodes(
+      std::move(plan), output_directory, registry_changes, [&] { return fetch_reconciled_disks(output_directory); },
+      &preloader);
 }
 
 void print_text(const std::string& text) { fmt::print("{}", replace_control_characters(text, "\n")); }

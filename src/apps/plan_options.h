@@ -23,7 +23,8 @@ struct ProvisionOptions : PlanOptions {
   // With the terrain of the options, or of the last run.
   [[nodiscard]] Plan load_provisioned_plan() const;
   // Calls provision_nodes(), which asks the gateways of an earlier run before it takes a disk from an archive node.
-  ProvisionResult provision_plan(Plan plan, const RegistryChanges& registry_changes) const;
+  ProvisionResult provision_plan(Plan plan, const RegistryChanges& registry_changes,
+                                 RegistryPreloader& preloader) const;
 };
 
 void print_text(const std::string& text);

@@ -24,15 +24,31 @@ SharedBytes read_binary_file(const std::filesystem::path& path) {
   return file->read(0, file->get_size());
 }
 
-DesiredState load_desired_state(const std::filesystem::path& directory) try {
-  const std::filesystem::path bundle_path = directory / kFleetBundleFileName;
-  DesiredState state{parse_file(bundle_path, read_binary_file(bundle_path), parse_fleet_bundle)};
-  const SharedBytes release = read_binary_file(directory / kReleaseFileName);
-  state.cancellation_serial = parse_cancellation(release.view()).value_or(0);
-  if (state.cancellation_serial == 0) state.release = parse_file(directory / kReleaseFileName, release, parse_release);
-  return state;
-} catch (const std::system_error& error) {
-  throw ConfigError(error.what());
+std::vector<std::string> load_desired_state(const std::filesystem::path& directory, DesiredState& state) {
+  std::vector<std::string> errors;
+  const auto load_file = [&](const char* name, const auto& parse) {
+    try {
+      parse(directory / name, read_binary_file(directory / name));
+    } catch (const std::runtime_error& error) {
+      errors.emplace_back(error.what());
+    }
+  };
+  load_file(kFleetBundleFileName, [&](const std::filesystem::path& path, const SharedBytes& bytes) {
+    state.bundle = parse_file(path, bytes, parse_fleet_bundle);
+  });
+  load_file(kReleaseFileName, [&](const std::filesystem::path& path, const SharedBytes& bytes) {
+    const std::optional<std::uint64_t> cancellation_serial = parse_cancellation(bytes.view());
+    state.release = cancellation_serial ? nullptr : parse_file(path, bytes, parse_release);
+    state.cancellation_serial = cancellation_serial.value_or(0);
+  });
+  return errors;
+}
+
+LinkSettings read_link_settings(const NodeConfig& config) {
+  if (!config.management_key) throw ConfigError("the files have no management_key");
+  LinkSettings settings{{config.mesh.get_keys(), *config.management_key, config.key_epoch}};
+  for (const auto& [neighbor, address] : config.radio.neighbors) settings.neighbors[neighbor] = to_string(address);
+  return settings;
 }
 
 }  // namespace ridgeline

@@ -395,6 +395,8 @@ NodeConfig parse_node_config(const NodeConfigText& text, const fs::path& path) {
   if (!is_wired(role) && keys.has_key("management_key")) config.management_key = read_key(keys, "management_key");
   if (!is_wired(role) && keys.has_key("signing_public_key"))
     config.signing_public_key = read_key(keys, "signing_public_key");
+  if (!is_wired(role) && keys.has_key("provisioning_key")) config.provisioning_key = read_key(keys, "provisioning_key");
+  if (!is_wired(role)) config.key_epoch = keys.find_integer("key_epoch", 0, kMaxKeyEpoch).value_or(0);
   if (is_wired(role)) read_wired(root, keys, config);
   if (role == Role::kCamera) read_camera(root, keys, config);
   if (role == Role::kGateway) read_gateway(root, keys, config);

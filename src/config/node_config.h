@@ -48,6 +48,8 @@ struct VideoConfig {
 };
 
 // The fields that the node's role does not use keep their defaults.
+inline constexpr std::int64_t kMaxKeyEpoch = std::int64_t{1} << 31;
+
 struct NodeConfig {
   NodeId id;
 
@@ -58,8 +60,11 @@ struct NodeConfig {
   bool is_viewer_gateway = false;
   // Relays and cameras. Empty for an unmanaged node.
   std::optional<Key> management_key;
-  // With it and a data directory, they take their files and programs from the gateways.
+  // With these and a data directory, they take their files and programs from the gateways.
   std::optional<Key> signing_public_key;
+  std::optional<Key> provisioning_key;
+  // The node refuses tickets with keys of an earlier epoch.
+  std::uint32_t key_epoch = 0;
   // Optional for relays and gateways.
   std::filesystem::path data_directory;
   // Gateways and archive nodes.
@@ -110,6 +115,8 @@ std::vector<std::string> list_unreloadable_keys(const NodeConfigText& before, co
 
 // Whether a key, password or account of `before` is changed or absent in `after`.
 bool has_revocation(const NodeConfigText& before, const NodeConfigText& after);
+// Whether `after` lacks a radio neighbor of `before`, or has it at another address.
+bool has_dropped_neighbor(const NodeConfigText& before, const NodeConfigText& after);
 
 // Writes DIRECTORY/node.toml and the owner-only DIRECTORY/keys.toml, and returns the path of the former. A relative
 // path in `config` is relative to `directory`. Throws std::system_error.

@@ -218,6 +218,8 @@ NodeConfigText format_node_config(const NodeConfig& config) {
   if (config.has_radio()) add_radio(config, files);
   if (config.management_key) files.keys.insert("management_key", format_key(*config.management_key));
   if (config.signing_public_key) files.keys.insert("signing_public_key", format_key(*config.signing_public_key));
+  if (config.provisioning_key) files.keys.insert("provisioning_key", format_key(*config.provisioning_key));
+  if (config.key_epoch > 0) files.keys.insert("key_epoch", config.key_epoch);
   if (config.management_secret) files.keys.insert("management_secret", format_key(*config.management_secret));
   if (const Position position = config.mesh.position; config.is_viewer_gateway)
     files.root.insert("viewer_gateway", toml::table{{"position_m", toml::array{position.x_m, position.y_m}}});
@@ -261,12 +263,23 @@ std::vector<std::string> list_restart_keys(const NodeConfigText& before, const N
 
 std::vector<std::string> list_unreloadable_keys(const NodeConfigText& before, const NodeConfigText& after) {
   std::vector<std::string> keys = list_restart_keys(before, after);
-  std::erase(keys, "mesh_key");
+  for (const char* key : {"mesh_key", "management_key", "key_epoch"}) std::erase(keys, key);
   return keys;
 }
 
 bool has_revocation(const NodeConfigText& before, const NodeConfigText& after) try {
   return !contains_all_values(toml::parse(after.keys), toml::parse(before.keys));
+} catch (const toml::parse_error&) {
+  return true;
+}
+
+bool has_dropped_neighbor(const NodeConfigText& before, const NodeConfigText& after) try {
+  const auto parse_neighbors = [](const std::string& text) {
+    toml::table root = toml::parse(text);
+    toml::table* const neighbors = root["radio"]["neighbors"].as_table();
+    return neighbors != nullptr ? std::move(*neighbors) : toml::table{};
+  };
+  return !contains_all_values(parse_neighbors(after.node), parse_neighbors(before.node));
 } catch (const toml::parse_error&) {
   return true;
 }

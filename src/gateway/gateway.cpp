@@ -71,9 +71,14 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                            router.send({Role::kGateway, peer}, std::move(message));
                          }}),
         fleet(context.id.index, control_channel,
-              [this](GatewayId peer, Message message) {
-                router.send({Role::kGateway, peer}, std::move(message));
-              }),
+              {[this](GatewayId peer, Message message) {
+                 router.send({Role::kGateway, peer}, std::move(message));
+               },
+               std::bind_front(&Implementation::observe_cameras, this),
+               [this](const MeshKeys& keys, const std::vector<NeighborTicket>& tickets) {
+                 receiver->set_mesh_keys(keys);
+                 mesh_extension.set_tickets(tickets);
+               }}),
         context_(context),
         placement_(config.archive_count, config.placement),
         gateway_count_(config.gateway_count) {}
@@ -336,6 +341,16 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     }
     uplink.set_quorum(cameras_without_quorum.empty());
     receiver->set_cameras_without_quorum(cameras_without_quorum);
+  }
+
+  [[nodiscard]] std::vector<CameraObservation> observe_cameras(MonotonicTime now) const {
+    std::vector<CameraObservation> observations;
+    observations.reserve(cameras.size());
+    for (const CameraId camera : cameras) {
+      CameraSnapshot snapshot = directory.get_camera(now, camera);
+      observations.push_back({camera, snapshot.stall_cause, snapshot.reduced_quality_cause, std::move(snapshot.route)});
+    }
+    return observations;
   }
 
   void dial_peers() {

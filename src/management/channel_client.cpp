@@ -28,10 +28,12 @@ Key ChannelClient::derive_key(NodeId node) const {
                                generation == key_generations_.end() ? 0 : generation->second);
 }
 
-void ChannelClient::start_call(MonotonicTime now, NodeId node, Bytes request, ResultHandler result_handler) {
+void ChannelClient::start_call(MonotonicTime now, NodeId node, Bytes request, ResultHandler result_handler,
+                               std::function<void()> contact_handler) {
   RIDGELINE_CHECK(request.size() <= kMaxCallMessageBytes);
   if (!management_secret_) return result_handler({CallOutcome::kNotConfigured});
-  Call& call = calls_[++call_count_] = {node, std::move(request), std::move(result_handler), now + kCallTimeout};
+  Call& call = calls_[++call_count_] = {node, std::move(request), std::move(result_handler), std::move(contact_handler),
+                                        now + kCallTimeout};
   call.is_uploaded.resize(count_segments(call.request.size()));
   deadline_ = now;
 }
@@ -86,6 +88,7 @@ void ChannelClient::handle_reply(MonotonicTime now, GatewayId radio_gateway, Nod
     call.validity = {hello->node_boot_id, hello->node_time + (call.deadline - now)};
     call.send_times.clear();
     call.upload_time = now;
+    if (call.contact_handler) call.contact_handler();
   } else if (hello && hello->node_boot_id != call.validity->node_boot_id && header.send_time >= call.upload_time) {
     return finish_call(entry, {CallOutcome::kNodeRestarted});
   } else if (const auto* ack = std::get_if<UploadAck>(&*reply); ack && ack->index < call.is_uploaded.size()) {

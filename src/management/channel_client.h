@@ -38,6 +38,7 @@ class ChannelClient {
   ChannelClient(GatewayId self, BootId boot_id, std::uint32_t gateway_count,
                 const std::optional<Key>& management_secret, Transport transport);
 
+  [[nodiscard]] const std::optional<Key>& get_management_secret() const { return management_secret_; }
   // Of the nodes whose management key has been replaced.
   void set_key_generations(std::map<NodeId, std::uint32_t> generations) { key_generations_ = std::move(generations); }
   // `handler` learns of the nodes that ask any gateway for a call.
@@ -46,7 +47,9 @@ class ChannelClient {
   }
 
   // Calls `result_handler` once, within kCallTimeout. `request` has at most kMaxCallMessageBytes. poll() must follow.
-  void start_call(MonotonicTime now, NodeId node, Bytes request, ResultHandler result_handler);
+  // Calls `contact_handler`, if it is set, when the node first answers: from then on, it may run the request.
+  void start_call(MonotonicTime now, NodeId node, Bytes request, ResultHandler result_handler,
+                  std::function<void()> contact_handler = {});
   // `payload` has arrived by radio, and has not been verified. Sends what it makes due.
   void handle_node_packet(MonotonicTime now, NodeId node, ByteView payload);
   // Returns false if `message` is not one of the channel's.
@@ -58,6 +61,7 @@ class ChannelClient {
     NodeId node;
     Bytes request;
     ResultHandler result_handler;
+    std::function<void()> contact_handler;
     MonotonicTime deadline;
     std::optional<CallValidity> validity;
     // When `validity` was set. A reply to an older packet may be from an earlier boot of the node.

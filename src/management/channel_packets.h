@@ -92,8 +92,8 @@ using ChannelReply = std::variant<HelloReply, UploadAck, DownloadReply>;
 // The key of one node. It reveals neither `management_secret` nor another node's key, nor another generation's.
 Key derive_management_key(const Key& management_secret, NodeId node, std::uint32_t generation = 0);
 
-// Each has a subkey of a node's management key.
-enum class ManagementPurpose : std::uint8_t { kRequest, kReply, kNotification, kTicket };
+// Each has a subkey of a node's management key, or for the last two, of its provisioning key.
+enum class ManagementPurpose : std::uint8_t { kRequest, kReply, kNotification, kGatewayTicket, kTicket, kFiles };
 SealScope make_management_scope(const Key& key, ManagementPurpose purpose, BootId receiver_boot_id = {});
 
 // A packet's payload is the index of the calling gateway, which is not authenticated, and a sealed message.

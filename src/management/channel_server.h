@@ -18,6 +18,7 @@ class ChannelServer {
 
   ChannelServer(const Key& management_key, BootId boot_id, RequestHandler request_handler);
 
+  void set_key(const Key& management_key) { key_ = management_key; }
   // Returns the reply's payload, or nothing if `payload` is not authentic or its call has expired.
   std::optional<Bytes> answer_packet(MonotonicTime now, ByteView payload);
 

@@ -6,6 +6,10 @@
 namespace ridgeline {
 namespace {
 
+constexpr Duration kNeighborCheckInterval = 1s;
+// Exceeds the interval of a camera's beacons.
+constexpr Duration kMaxNeighborSilence = 30s;
+
 struct SlotContent {
   NodeConfigText text;
   std::vector<NeighborTicket> tickets;
@@ -13,10 +17,11 @@ struct SlotContent {
 
 }  // namespace
 
-FilesUpdater::FilesUpdater(NodeId self, const Key& public_key, FileSystem& file_system, FilesHost& host,
-                           NodeConfigText installed_text)
+FilesUpdater::FilesUpdater(NodeId self, const Key& public_key, const Key& provisioning_key, FileSystem& file_system,
+                           FilesHost& host, NodeConfigText installed_text)
     : self_(self),
       public_key_(public_key),
+      provisioning_key_(provisioning_key),
       host_(host),
       slots_(file_system, kFilesSlotsFileName),
       installed_text_(std::move(installed_text)) {
@@ -57,7 +62,17 @@ SlotStatus FilesUpdater::get_status() const {
           .is_on_trial = state.trial && state.trial->serial == running_.serial,
           .staged_serial = staged_ ? staged_->serial : 0,
           .reverted_serial = state.reverted_serial,
-          .revert_reason = state.revert_reason};
+          .revert_reason = state.revert_reason,
+          .baseline = state.baseline};
+}
+
+void FilesUpdater::record_heard_neighbors(MonotonicTime now, const MeshPort& port) {
+  if (now < neighbor_check_time_) return;
+  neighbor_check_time_ = now + kNeighborCheckInterval;
+  heard_neighbors_.clear();
+  for (const auto& [neighbor, address] : running_.links.neighbors) {
+    if (port.has_heard(neighbor, now - kMaxNeighborSilence)) heard_neighbors_.push_back(neighbor);
+  }
 }
 
 void FilesUpdater::set_installed_files(NodeConfigText text) {
@@ -70,10 +85,10 @@ void FilesUpdater::set_installed_files(NodeConfigText text) {
 }
 
 void FilesUpdater::stage_files(const SignedBytes& signed_files, const std::vector<NeighborTicket>& tickets,
-                               Duration revert_timeout) {
+                               TrialTerms terms) {
   if (!is_signed_by(public_key_, SignaturePurpose::kNodeFiles, signed_files))
     throw std::runtime_error("the files are not signed for this node's signing_public_key");
-  const std::optional<DesiredFiles> parsed = parse_desired_files(signed_files.content);
+  const std::optional<DesiredFiles> parsed = open_desired_files(provisioning_key_, signed_files.content);
   if (!parsed || parsed->node != self_) throw std::runtime_error("the files are for another node or version");
   const TrialSlots::State& state = slots_.get_state();
   if (parsed->serial < std::max({state.min_serial, staged_ ? staged_->serial : 0, std::uint64_t{1}}))
@@ -86,13 +101,19 @@ void FilesUpdater::stage_files(const SignedBytes& signed_files, const std::vecto
     staged_ = std::move(files);
     return;
   }
-  start_trial(files, revert_timeout);
+  start_trial(files, std::move(terms));
   reload_files(std::move(files));
 }
 
-void FilesUpdater::start_trial(const Files& files, Duration revert_timeout) {
+void FilesUpdater::start_trial(const Files& files, TrialTerms terms) {
+  for (const auto& [neighbor, address] : running_.links.neighbors) {
+    const auto entry = files.links.neighbors.find(neighbor);
+    const bool is_kept = entry != files.links.neighbors.end() && entry->second == address;
+    if (!is_kept && std::ranges::binary_search(heard_neighbors_, neighbor))
+      terms.baseline.dropped_neighbors.push_back(neighbor);
+  }
   const SlotContent content{files.text, files.tickets};
-  if (!slots_.start_trial({files.serial, encode_record(RecordType::kSlotContent, content)}, revert_timeout))
+  if (!slots_.start_trial({files.serial, encode_record(RecordType::kSlotContent, content)}, std::move(terms)))
     throw std::runtime_error("the node cannot write to its data_directory");
 }
 
@@ -102,9 +123,10 @@ void FilesUpdater::reload_files(Files files) {
   host_.reload_files(running_.text);
 }
 
-bool FilesUpdater::activate_files(std::uint64_t serial, Duration revert_timeout) {
+bool FilesUpdater::activate_files(std::uint64_t serial, TrialTerms terms) {
   if (!staged_ || staged_->serial != serial || slots_.get_state().trial) return false;
-  start_trial(*staged_, revert_timeout);
+  terms.baseline.has_restart = true;
+  start_trial(*staged_, std::move(terms));
   staged_.reset();
   return true;
 }

@@ -5,7 +5,7 @@
 namespace ridgeline {
 namespace {
 
-constexpr MessageFormat kHeartbeatFormat{.version = 1, .first_type = 185};
+constexpr MessageFormat kPeerFormat{.version = 1, .first_type = 185};
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kPeerTimeout = 3s;
 constexpr Duration kBusyTickInterval = 20ms;
@@ -23,9 +23,8 @@ constexpr Duration kWindowTimeout = 1500ms;
 
 }  // namespace
 
-FleetController::FleetController(GatewayId self, ChannelClient& channel,
-                                 std::function<void(GatewayId peer, Message message)> send_to_peer)
-    : self_(self), channel_(channel), send_to_peer_(std::move(send_to_peer)) {
+FleetController::FleetController(GatewayId self, ChannelClient& channel, Host host)
+    : self_(self), channel_(channel), host_(std::move(host)) {
   channel.set_notification_handler([this](NodeId node) {
     if (rollout_) rollout_->handle_notification(node);
   });
@@ -37,6 +36,8 @@ void FleetController::set_desired_state(MonotonicTime now, DesiredState state) {
     election_time_ = tick_time_ = kNever;
     return rollout_.reset();
   }
+  // A peer's update may have replaced the keys that came with this bundle. If it is still newer, the peer repeats it.
+  if (const std::uint64_t serial = std::exchange(key_serial_, 0)) apply_key_update(make_key_update(self_), serial);
   std::map<GatewayId, Peer> peers;
   for (const BundleNode& node : state_.bundle->nodes) {
     if (node.id.role == Role::kGateway && node.id.index != self_) peers[node.id.index] = peers_[node.id.index];
@@ -52,10 +53,28 @@ FleetController::Heartbeat FleetController::make_heartbeat() const {
           state_.release ? state_.release->manifest.serial : state_.cancellation_serial};
 }
 
+FleetController::KeyUpdate FleetController::make_key_update(GatewayId gateway) const {
+  return {state_.bundle->gateway_ticket, list_gateway_tickets(*state_.bundle, gateway)};
+}
+
+void FleetController::apply_key_update(const KeyUpdate& update, std::uint64_t min_serial) {
+  const std::optional<Key>& secret = channel_.get_management_secret();
+  const std::optional<GatewayTicket> ticket =
+      secret ? open_gateway_ticket(*secret, update.gateway_ticket) : std::nullopt;
+  if (!ticket || ticket->serial < min_serial) return;
+  key_serial_ = ticket->serial > state_.bundle->serial ? ticket->serial : 0;
+  host_.replace_keys(ticket->mesh_keys, update.neighbor_tickets);
+}
+
 bool FleetController::handle_peer_message(MonotonicTime now, GatewayId peer, const Message& message) {
-  const auto heartbeat = parse_message<std::variant<Heartbeat>>(kHeartbeatFormat, message);
-  if (heartbeat) peers_[peer] = {std::get<0>(*heartbeat), now};
-  return heartbeat.has_value();
+  const std::optional<PeerMessage> parsed = parse_message<PeerMessage>(kPeerFormat, message);
+  if (!parsed) return false;
+  if (const auto* const heartbeat = std::get_if<Heartbeat>(&*parsed)) {
+    peers_[peer] = {*heartbeat, now};
+  } else if (state_.bundle) {
+    apply_key_update(std::get<KeyUpdate>(*parsed), std::max(state_.bundle->serial, key_serial_) + 1);
+  }
+  return true;
 }
 
 void FleetController::elect_leader(MonotonicTime now) {
@@ -66,9 +85,9 @@ void FleetController::elect_leader(MonotonicTime now) {
     return is_live(peer) && (peer.heartbeat > own || (peer.heartbeat == own && id < self_));
   });
   if (is_outranked || now < election_time_) return rollout_.reset();
-  if (!rollout_) rollout_ = std::make_shared<Rollout>(state_);
-  rollout_->set_gateway_live(self_, true);
-  for (const auto& [id, peer] : peers_) rollout_->set_gateway_live(id, is_live(peer));
+  if (!rollout_) rollout_ = std::make_shared<Rollout>(now, state_, video_);
+  rollout_->set_gateway_live(now, self_, true);
+  for (const auto& [id, peer] : peers_) rollout_->set_gateway_live(now, id, is_live(peer));
 }
 
 bool FleetController::start_calls(MonotonicTime now) {
@@ -87,11 +106,15 @@ bool FleetController::start_calls(MonotonicTime now) {
     budget_time_ += std::chrono::ceil<Duration>(
         compute_transmission_time(request.size() + kCallOverheadBytes, kRequestRate) / gateway_count);
     window_[node] = now;
-    channel_.start_call(now, node, std::move(request),
-                        [this, node, rollout = std::weak_ptr(rollout_)](CallResult result) {
-                          window_.erase(node);
-                          if (!rollout.expired()) results_.emplace_back(node, std::move(result));
-                        });
+    channel_.start_call(
+        now, node, std::move(request),
+        [this, node, rollout = std::weak_ptr(rollout_)](CallResult result) {
+          window_.erase(node);
+          if (!rollout.expired()) results_.emplace_back(node, std::move(result));
+        },
+        [node, rollout = std::weak_ptr(rollout_)] {
+          if (const auto locked = rollout.lock()) locked->record_contact(node);
+        });
   }
   return true;
 }
@@ -109,10 +132,17 @@ MonotonicTime FleetController::poll(MonotonicTime now) {
   if (now < tick_time_) return tick_time_;
   if (now >= heartbeat_time_) {
     heartbeat_time_ = now + kHeartbeatInterval;
-    for (const auto& [id, peer] : peers_)
-      send_to_peer_(id, encode_message(kHeartbeatFormat, std::variant<Heartbeat>(make_heartbeat())));
+    for (const auto& [id, peer] : peers_) {
+      host_.send_to_peer(id, encode_message(kPeerFormat, PeerMessage(make_heartbeat())));
+      if (now - peer.time < kPeerTimeout && peer.heartbeat.files_serial < state_.bundle->serial)
+        host_.send_to_peer(id, encode_message(kPeerFormat, PeerMessage(make_key_update(id))));
+    }
   }
   elect_leader(now);
+  if (rollout_ && now >= sample_time_) {
+    sample_time_ = now + VideoMonitor::kSampleInterval;
+    video_.add_samples(now, host_.observe_cameras(now));
+  }
   if (rollout_ && now >= wave_time_) {
     wave_time_ = now + kWaveInterval;
     rollout_->update_waves(now);

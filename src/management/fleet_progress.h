@@ -15,6 +15,8 @@ enum class UpdateState : std::uint8_t {
   kUpdating,
   // It catches up when it returns.
   kUnreachable,
+  // It answered when it was given the change, and has not since, even after the time for its revert.
+  kLost,
   kReverted,
   kRefused,
   // It takes no files or releases from a gateway, and no ticket.
@@ -23,8 +25,8 @@ enum class UpdateState : std::uint8_t {
   kSkipped,
 };
 
-inline constexpr std::array kUpdateStateNames{"current", "updating",  "unreachable", "reverted",
-                                              "refused", "unmanaged", "skipped"};
+inline constexpr std::array kUpdateStateNames{"current",  "updating", "unreachable", "lost",
+                                              "reverted", "refused",  "unmanaged",   "skipped"};
 
 constexpr std::string_view to_string(UpdateState state) {
   return kUpdateStateNames.at(static_cast<std::size_t>(state));
@@ -59,8 +61,8 @@ struct RolloutProgress {
   // Nothing more happens until a node returns or the operator acts.
   [[nodiscard]] bool is_settled() const { return count_nodes(UpdateState::kUpdating) == 0; }
   [[nodiscard]] bool has_failed() const {
-    return is_halted || count_nodes(UpdateState::kReverted) + count_nodes(UpdateState::kRefused) +
-                                count_nodes(UpdateState::kUnmanaged) >
+    return is_halted || count_nodes(UpdateState::kLost) + count_nodes(UpdateState::kReverted) +
+                                count_nodes(UpdateState::kRefused) + count_nodes(UpdateState::kUnmanaged) >
                             0;
   }
 };

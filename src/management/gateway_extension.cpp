@@ -1,20 +1,18 @@
 #include "management/gateway_extension.h"
 
-#include <algorithm>
-
 namespace ridgeline {
 
 GatewayExtension::GatewayExtension(NodeId self, Radio* radio)
     : self_(self), radio_(radio), image_server_(std::bind_front(&GatewayExtension::read_chunk, this)) {}
 
 void GatewayExtension::set_desired_state(const DesiredState& state) {
-  std::vector<NeighborTicket> tickets;
-  if (state.bundle) {
-    const auto node = std::ranges::find(state.bundle->nodes, self_, &BundleNode::id);
-    if (node != state.bundle->nodes.end()) tickets = list_neighbor_tickets(*state.bundle, *node);
-  }
+  set_tickets(state.bundle ? list_gateway_tickets(*state.bundle, self_.index) : std::vector<NeighborTicket>());
   const std::scoped_lock lock(mutex_);
   release_ = state.release;
+}
+
+void GatewayExtension::set_tickets(const std::vector<NeighborTicket>& tickets) {
+  const std::scoped_lock lock(mutex_);
   ticket_server_.set_tickets(tickets);
 }
 

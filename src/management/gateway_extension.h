@@ -14,8 +14,9 @@ class GatewayExtension final : public MeshExtension {
   // `radio` is null for a gateway without one.
   GatewayExtension(NodeId self, Radio* radio);
 
-  // May be called on any thread.
+  // These may be called on any thread.
   void set_desired_state(const DesiredState& state);
+  void set_tickets(const std::vector<NeighborTicket>& tickets);
 
   void handle_unkeyed_frame(MonotonicTime now, ByteView frame) override;
   void handle_neighbor_packet(MonotonicTime now, NodeId sender, ByteView payload) override {

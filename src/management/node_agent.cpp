@@ -30,8 +30,10 @@ std::string catch_refusal(const Step& step) try {
   return std::string(std::string_view(error.what()).substr(0, kMaxRefusalBytes));
 }
 
-Duration limit_revert_timeout(const SyncRequest& request) {
-  return std::clamp(request.revert_timeout, kMinRevertTimeout, kMaxRevertTimeout);
+TrialTerms read_trial_terms(const SyncRequest& request) {
+  TrialTerms terms{std::clamp(request.revert_timeout, kMinRevertTimeout, kMaxRevertTimeout), {request.expected_video}};
+  terms.baseline.cameras.resize(std::min(terms.baseline.cameras.size(), kMaxExpectedCameraCount));
+  return terms;
 }
 
 }  // namespace
@@ -40,28 +42,37 @@ NodeAgent::NodeAgent(AgentConfig config, FileSystem& file_system, FilesHost& hos
     : config_(std::move(config)),
       host_(host),
       random_(mix_seed(static_cast<std::uint64_t>(config_.boot_id), 11)),
-      files_(config_.id, config_.signing_public_key, file_system, host, std::move(config_.installed_files)),
+      files_(config_.id, config_.signing_public_key, config_.provisioning_key, file_system, host,
+             std::move(config_.installed_files)),
       release_(config_.signing_public_key, file_system, config_.target, config_.running_release_serial, random_()),
-      ticket_client_(config_.id, config_.management_key, config_.boot_time) {
+      ticket_client_(config_.id, config_.provisioning_key, config_.boot_time),
+      files_start_time_(config_.boot_time) {
   restart_revert_timers(config_.boot_time);
 }
 
 NodeStatus NodeAgent::get_status(MonotonicTime now) const {
   const ReleaseManifest* const manifest = release_.find_manifest();
-  return {.uptime = now - config_.boot_time,
-          .is_restarting = restart_time_ != kNever,
-          .files = files_.get_status(),
-          .files_digest = files_.get_running_files().digest,
-          .release = release_.get_status(),
-          .image_serial = manifest ? manifest->serial : 0,
-          .has_program = release_.has_program()};
+  NodeStatus status{.uptime = now - config_.boot_time,
+                    .is_restarting = restart_time_ != kNever,
+                    .files = files_.get_status(),
+                    .files_digest = files_.get_running_files().digest,
+                    .release = release_.get_status(),
+                    .image_serial = manifest ? manifest->serial : 0,
+                    .has_program = release_.has_program()};
+  status.files.trial_age = now - files_start_time_;
+  status.release.trial_age = status.uptime;
+  return status;
 }
 
 NodeStatus NodeAgent::sync_state(MonotonicTime now, const SyncRequest& request) {
   // A confirmation must not outlast the restart that tests it.
   if (restart_time_ != kNever) return get_status(now);
   std::string files_refusal = catch_refusal([&] { sync_files(now, request); });
-  if (request.files) ticket_server_.set_tickets(files_.get_tickets());
+  if (request.files) {
+    ticket_server_.set_tickets(files_.get_tickets());
+    ticket_server_.set_region_tickets(request.region_tickets);
+    ticket_server_.schedule_recent_answers(now);
+  }
   std::string release_refusal = catch_refusal([&] { sync_release(now, request); });
   restart_revert_timers(now);
   release_.record_contact();
@@ -78,19 +89,22 @@ NodeStatus NodeAgent::sync_state(MonotonicTime now, const SyncRequest& request) 
 
 void NodeAgent::sync_files(MonotonicTime now, const SyncRequest& request) {
   if (now - config_.boot_time >= request.files_soak) files_.confirm_files(request.confirmed_files_serial);
-  if (request.files) files_.stage_files(*request.files, request.tickets, limit_revert_timeout(request));
-  if (files_.activate_files(request.activated_files_serial, limit_revert_timeout(request)))
+  const std::uint64_t serial = files_.get_running_files().serial;
+  if (request.files_revert.serial == serial && files_.get_status().is_on_trial)
+    return revert_files(now, request.files_revert.reason, kDrainDuration);
+  if (request.files) files_.stage_files(*request.files, request.tickets, read_trial_terms(request));
+  if (files_.get_running_files().serial != serial) files_start_time_ = now;
+  if (files_.activate_files(request.activated_files_serial, read_trial_terms(request)))
     schedule_restart(now + kDrainDuration, "to try the files " + std::to_string(request.activated_files_serial));
 }
 
 void NodeAgent::sync_release(MonotonicTime now, const SyncRequest& request) {
   if (now - config_.boot_time >= request.release_soak) release_.confirm_release(request.confirmed_release_serial);
-  if (request.reverted_release_serial == config_.running_release_serial &&
-      release_.revert_release("its rollout has stopped")) {
-    return schedule_restart(now + kDrainDuration, "to revert the release, whose rollout has stopped");
-  }
+  const RevertOrder& revert = request.release_revert;
+  if (revert.serial == config_.running_release_serial && release_.revert_release(revert.reason))
+    return schedule_restart(now + kDrainDuration, "to revert the release: " + release_.get_slots().revert_reason);
   if (request.manifest) release_.fetch_release(*request.manifest);
-  if (release_.activate_release(request.activated_release_serial, limit_revert_timeout(request)))
+  if (release_.activate_release(request.activated_release_serial, read_trial_terms(request)))
     schedule_restart(now + kDrainDuration, "to try the release " + std::to_string(request.activated_release_serial));
 }
 
@@ -114,9 +128,20 @@ void NodeAgent::revert_expired_trials(MonotonicTime now) {
   if (now < files_revert_time_) return;
   files_revert_time_ = kNever;
   if (!files_.get_status().is_on_trial) return;
-  const std::string reason = describe_timeout(files_.get_slots());
-  config_.log_message("reverting the files: " + reason);
-  if (files_.revert_files(reason)) schedule_restart(now, "with the previous files");
+  revert_files(now, describe_timeout(files_.get_slots()), 0s);
+  request_call(now);
+}
+
+void NodeAgent::revert_files(MonotonicTime now, const std::string& reason, Duration restart_delay) {
+  const bool needs_restart = files_.revert_files(reason);
+  config_.log_message("reverting the files: " + files_.get_slots().revert_reason);
+  if (needs_restart) schedule_restart(now + restart_delay, "with the previous files");
+}
+
+void NodeAgent::replace_keys(MonotonicTime now, const NodeKeys& keys, MeshPort& port) {
+  port.replace_mesh_keys(now, keys.mesh);
+  if (std::exchange(management_key_, keys.management_key) == keys.management_key) return;
+  host_.replace_management_key(management_key_);
   request_call(now);
 }
 
@@ -135,12 +160,13 @@ MonotonicTime NodeAgent::poll(MonotonicTime now, MeshPort& port) {
   revert_expired_trials(now);
   if (files_.take_change()) {
     const FilesUpdater::Files& files = files_.get_running_files();
-    port.replace_mesh_keys(now, files.mesh_keys);
+    replace_keys(now, files.links.keys, port);
     ticket_server_.set_tickets(files_.get_tickets());
-    ticket_server_.answer_recent_requests(now, *radio_);
-    ticket_client_.set_own_keys(now, files.serial, files.mesh_keys);
+    ticket_server_.schedule_recent_answers(now);
+    ticket_client_.set_own_keys(now, files.serial, files.links.keys);
     if (files.serial == 0) request_call(now);
   }
+  files_.record_heard_neighbors(now, port);
   if (restart_time_ != kNever) port.start_draining(now);
   is_restart_due_ = now >= restart_time_;
   // Its state may have changed without the gateways' knowledge, or theirs without its own.
@@ -148,10 +174,15 @@ MonotonicTime NodeAgent::poll(MonotonicTime now, MeshPort& port) {
   if (const std::optional<Introduction> introduction = ticket_client_.take_introduction())
     host_.add_neighbor(*introduction);
   if (has_route_) ticket_server_.offer_tickets(now, port, *radio_);
+  if (const std::vector<NeighborTicket> tickets = ticket_client_.take_region_tickets(); !tickets.empty()) {
+    ticket_server_.set_region_tickets(tickets);
+    ticket_server_.schedule_recent_answers(now);
+  }
+  const MonotonicTime answer_deadline = ticket_server_.poll(now, *radio_);
   const MonotonicTime ticket_deadline = ticket_client_.poll(now, has_route_, *radio_);
-  if (const std::optional<MeshKeys> keys = ticket_client_.take_new_keys()) port.replace_mesh_keys(now, *keys);
+  if (const std::optional<NodeKeys> keys = ticket_client_.take_new_keys()) replace_keys(now, *keys, port);
   const MonotonicTime release_deadline = release_.poll(now, port);
-  return std::min({ticket_deadline, release_deadline, notify_gateway(now, port), files_revert_time_,
+  return std::min({answer_deadline, ticket_deadline, release_deadline, notify_gateway(now, port), files_revert_time_,
                    release_revert_time_, is_restart_due_ ? kNever : restart_time_});
 }
 
@@ -167,7 +198,7 @@ MonotonicTime NodeAgent::notify_gateway(MonotonicTime now, MeshPort& port) {
     // Duplicate filters need different payloads.
     port.send_to_gateway(now, Bytes{kNoCallingGateway, static_cast<std::uint8_t>(notification_count_)});
   } else {
-    port.send_to_gateway(now, seal_notification(config_.management_key, {config_.boot_id, notification_count_}));
+    port.send_to_gateway(now, seal_notification(management_key_, {config_.boot_id, notification_count_}));
     interval = std::clamp((now - call_request_time_) / 2, kMinNotificationInterval,
                           renews_paths ? kPathRenewalInterval : kMaxNotificationInterval);
   }

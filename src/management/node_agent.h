@@ -10,7 +10,7 @@ struct AgentConfig {
   NodeId id;
   BootId boot_id{};
   MonotonicTime boot_time;
-  Key management_key{};
+  Key provisioning_key{};
   Key signing_public_key{};
   NodeConfigText installed_files;
   ProgramTarget target;
@@ -20,7 +20,7 @@ struct AgentConfig {
 };
 
 // Keeps a relay or camera node at the state that the gateways give it, and within their reach: it reverts a change
-// after which no gateway calls, and recovers the mesh key after a missed rotation.
+// after which no gateway calls, and recovers its keys after a missed change of them.
 class NodeAgent final : public MeshExtension {
  public:
   // The references must outlive the agent. The node must start with get_files().
@@ -53,6 +53,8 @@ class NodeAgent final : public MeshExtension {
   void schedule_restart(MonotonicTime time, const std::string& purpose);
   void restart_revert_timers(MonotonicTime now);
   void revert_expired_trials(MonotonicTime now);
+  void revert_files(MonotonicTime now, const std::string& reason, Duration restart_delay);
+  void replace_keys(MonotonicTime now, const NodeKeys& keys, MeshPort& port);
   void request_call(MonotonicTime now);
   MonotonicTime notify_gateway(MonotonicTime now, MeshPort& port);
 
@@ -64,6 +66,9 @@ class NodeAgent final : public MeshExtension {
   ReleaseUpdater release_;
   TicketServer ticket_server_;
   TicketClient ticket_client_;
+  Key management_key_{};
+  // Of the boot, or of a later reload.
+  MonotonicTime files_start_time_;
   MonotonicTime files_revert_time_ = kNever;
   MonotonicTime release_revert_time_ = kNever;
   MonotonicTime restart_time_ = kNever;

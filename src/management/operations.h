@@ -11,6 +11,7 @@
 #include "core/units.h"
 #include "management/rejoin.h"
 #include "management/signing.h"
+#include "management/trial_baseline.h"
 
 namespace ridgeline {
 
@@ -19,6 +20,12 @@ struct ReadLogRequest {};
 struct RestartRequest {
   // For the host's own log.
   std::string operator_name;
+};
+
+// Ends a trial that has failed.
+struct RevertOrder {
+  std::uint64_t serial = 0;
+  std::string reason;
 };
 
 // Moves a node toward its desired state, and returns its NodeStatus. Repeating it has no further effect. Each serial
@@ -30,17 +37,21 @@ struct SyncRequest {
   // A DesiredFiles. The node tries them at once if that needs no restart, and otherwise stages them.
   std::optional<SignedBytes> files;
   std::vector<NeighborTicket> tickets;
+  std::vector<NeighborTicket> region_tickets;
   // A ReleaseManifest. The node fetches the image from its neighbors, and then stages it.
   std::optional<SignedBytes> manifest;
   // Restarts the node into what it has staged.
   std::uint64_t activated_files_serial = 0;
   std::uint64_t activated_release_serial = 0;
+  // For the baseline of a trial that this request starts.
+  std::vector<ExpectedVideo> expected_video;
   // Ends a trial, if the node has run for that soak since its start.
   std::uint64_t confirmed_files_serial = 0;
   std::uint64_t confirmed_release_serial = 0;
   Duration files_soak{};
   Duration release_soak{};
-  std::uint64_t reverted_release_serial = 0;
+  RevertOrder files_revert;
+  RevertOrder release_revert;
 };
 
 // The IP camera's answer takes time, so further requests ask for it.
@@ -99,6 +110,9 @@ struct SlotStatus {
   std::string revert_reason;
   // Why the node has refused this request's step, if it has.
   std::string refusal;
+  // Of the trial. A restart resets its age.
+  TrialBaseline baseline;
+  Duration trial_age{};
 };
 
 struct NodeStatus {

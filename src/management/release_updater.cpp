@@ -26,7 +26,8 @@ SlotStatus ReleaseUpdater::get_status() const {
           .is_on_trial = state.trial && state.trial->serial == running_serial_,
           .staged_serial = state.trial || serial == running_serial_ || serial == state.reverted_serial ? 0 : serial,
           .reverted_serial = state.reverted_serial,
-          .revert_reason = state.revert_reason};
+          .revert_reason = state.revert_reason,
+          .baseline = state.baseline};
 }
 
 void ReleaseUpdater::fetch_release(const SignedBytes& signed_manifest) {
@@ -52,10 +53,11 @@ void ReleaseUpdater::close_image() {
   image_.reset();
 }
 
-bool ReleaseUpdater::activate_release(std::uint64_t serial, Duration revert_timeout) {
+bool ReleaseUpdater::activate_release(std::uint64_t serial, TrialTerms terms) {
   if (serial == 0 || get_status().staged_serial != serial) return false;
   image_->sync();
-  if (!slots_.start_trial({serial, manifest_content_}, revert_timeout))
+  terms.baseline.has_restart = true;
+  if (!slots_.start_trial({serial, manifest_content_}, std::move(terms)))
     throw std::runtime_error("the node cannot write to its data_directory");
   return true;
 }

@@ -25,7 +25,7 @@ class ReleaseUpdater {
   // These throw std::exception, with the reason, if they refuse.
   void fetch_release(const SignedBytes& signed_manifest);
   // Returns true if the node must restart.
-  bool activate_release(std::uint64_t serial, Duration revert_timeout);
+  bool activate_release(std::uint64_t serial, TrialTerms terms);
   void confirm_release(std::uint64_t serial);
   // Returns true if the node must restart.
   bool revert_release(std::string reason);

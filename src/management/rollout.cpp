@@ -1,5 +1,7 @@
 #include "management/rollout.h"
 
+#include <algorithm>
+
 #include "core/random.h"
 #include "management/channel_packets.h"
 
@@ -30,10 +32,30 @@ constexpr std::size_t kReadyPerPreparingCount = 9;
 constexpr Duration kMaxPreparationWait = 60s;
 // A rollout halts when more than one in this many of a role's nodes has failed. So one canary suffices.
 constexpr std::size_t kStartsPerFailure = 20;
+// By then, the packets from before a change have left the mesh, and a stall shows.
+constexpr Duration kChangeEffectDelay = 2s;
+// Promise 5's time for a new route, and a proof.
+constexpr Duration kDisturbanceDuration = 5s + VideoMonitor::kProofDuration;
+// A trial fails once video has been missing for the revert timeout, within these limits. The lower one covers a
+// camera's connection and a long GOP, and the upper one limits the outage.
+constexpr Duration kMinVideoTimeout = 15s;
+constexpr Duration kMaxVideoTimeout = 60s;
+// Exceeds the time in which the mesh learns a new path to a dropped neighbor.
+constexpr Duration kDroppedNeighborTimeout = kCallTimeout + 5s;
+
+std::string describe_missing_video(const CameraObservation& observation, CameraId camera) {
+  const std::optional<GapCause> cause =
+      observation.stall_cause ? observation.stall_cause : observation.reduced_quality_cause;
+  return "the video of " + to_string(NodeId{Role::kCamera, camera}) + " has stopped" +
+         (cause ? ": " + std::string(to_string(*cause)) : "");
+}
 
 }  // namespace
 
-Rollout::Rollout(DesiredState state) { set_desired_state(std::move(state)); }
+Rollout::Rollout(MonotonicTime now, DesiredState state, const VideoMonitor& video)
+    : video_(video), disturbance_time_(now) {
+  set_desired_state(std::move(state));
+}
 
 void Rollout::set_desired_state(DesiredState state) {
   std::vector<Entry> entries;
@@ -54,15 +76,15 @@ void Rollout::set_desired_state(DesiredState state) {
     is_rolling_out_ |= track == kRelease && serial != 0;
     for (Entry& entry : entries_) {
       entry.refusals[track].clear();
+      entry.is_held_back &= track != kFiles;
       entry.is_stale |= !entry.status;
       if (entry.wave_track == track) entry.order_deadline = kDistantPast;
     }
   }
 }
 
-void Rollout::set_gateway_live(GatewayId gateway, bool is_live) {
-  live_gateways_.erase(gateway);
-  if (is_live) live_gateways_.insert(gateway);
+void Rollout::set_gateway_live(MonotonicTime now, GatewayId gateway, bool is_live) {
+  if (is_live ? live_gateways_.insert(gateway).second : live_gateways_.erase(gateway) > 0) disturbance_time_ = now;
 }
 
 void Rollout::handle_notification(NodeId node) {
@@ -76,7 +98,8 @@ void Rollout::handle_notification(NodeId node) {
 
 bool Rollout::is_running(std::uint32_t index, Track track) const {
   const std::optional<NodeStatus>& status = entries_[index].status;
-  if (!status) return false;
+  // A node runs what it has reverted until its restart.
+  if (!status || get_slot(*status, track).running_serial == get_slot(*status, track).reverted_serial) return false;
   // Installed files come without the neighbors' tickets.
   return track == kFiles
              ? status->files.running_serial != 0 && status->files_digest == state_.bundle->nodes[index].files_digest
@@ -86,6 +109,7 @@ bool Rollout::is_running(std::uint32_t index, Track track) const {
 bool Rollout::is_ready(std::uint32_t index, Track track) const {
   const Entry& entry = entries_[index];
   return entry.status && !entry.wave_track && entry.refusals[track].empty() && !is_running(index, track) &&
+         !(track == kFiles && entry.is_held_back) &&
          get_slot(*entry.status, track).staged_serial == tracks_[track].serial;
 }
 
@@ -96,17 +120,20 @@ bool Rollout::is_live(MonotonicTime now, std::uint32_t index) const {
 }
 
 bool Rollout::is_lost(MonotonicTime now, const Entry& entry) const {
-  return entry.wave_track && entry.silence_time <= now - state_.bundle->settings.revert_timeout - kRevertMargin;
+  return entry.silence_time <= now - state_.bundle->settings.revert_timeout - kRevertMargin;
 }
 
 UpdateState Rollout::get_state(MonotonicTime now, std::uint32_t index, Track track) const {
   const Entry& entry = entries_[index];
   if (!entry.refusals[track].empty()) return entry.status ? UpdateState::kRefused : UpdateState::kUnmanaged;
+  if (entry.open_serials[track] == tracks_[track].serial)
+    return is_lost(now, entry) ? UpdateState::kLost : UpdateState::kUpdating;
   if (entry.wave_track == track) return is_lost(now, entry) ? UpdateState::kUnreachable : UpdateState::kUpdating;
   const bool is_on_trial = entry.status && get_slot(*entry.status, track).is_on_trial;
   if (is_running(index, track) && !is_on_trial) return UpdateState::kCurrent;
   if (entry.status && get_slot(*entry.status, track).reverted_serial == tracks_[track].serial)
     return UpdateState::kReverted;
+  if (track == kFiles && entry.is_held_back) return UpdateState::kSkipped;
   // Files that reload are not part of any wave, so a halt does not hold them back.
   if (tracks_[track].is_halted && (track == kRelease || is_ready(index, track))) return UpdateState::kSkipped;
   if (entry.silence_time <= now - kUnreachableTimeout) return UpdateState::kUnreachable;
@@ -141,7 +168,7 @@ Rollout::Census Rollout::take_census(MonotonicTime now, Track track, Role role) 
     const UpdateState state = get_state(now, index, track);
     const bool is_in_wave = entry.wave_track == track;
     if (state == UpdateState::kReverted ||
-        (is_in_wave && entry.wave_serial == tracks_[track].serial && is_lost(now, entry))) {
+        (entry.wave_serial == tracks_[track].serial && state == UpdateState::kLost)) {
       ++census.failed_count;
     } else if (is_in_wave || (state == UpdateState::kCurrent &&
                               get_slot(*entry.status, track).running_serial == tracks_[track].serial)) {
@@ -153,9 +180,74 @@ Rollout::Census Rollout::take_census(MonotonicTime now, Track track, Role role) 
   return census;
 }
 
+Duration Rollout::get_soak(Track track) const {
+  const Duration soak = state_.bundle->settings.soak;
+  return track == kFiles ? std::clamp(soak, kMinFilesSoak, kMaxFilesSoak) : soak;
+}
+
+std::vector<ExpectedVideo> Rollout::list_expected_video(NodeId node, MonotonicTime proof_time) const {
+  std::vector<ExpectedVideo> cameras = video_.list_proven_video(node, proof_time);
+  std::erase_if(cameras, [&](const ExpectedVideo& video) {
+    return std::ranges::any_of(video_.get_observation(video.camera).route,
+                               [&](NodeId relay) { return !indexes_.contains(relay); });
+  });
+  cameras.resize(std::min(cameras.size(), kMaxExpectedCameraCount));
+  return cameras;
+}
+
+Rollout::TrialHealth Rollout::check_trial(MonotonicTime now, std::uint32_t index, Track track) const {
+  const ManagementSettings& settings = state_.bundle->settings;
+  TrialHealth health;
+  if (settings.accepts_outage && track == kFiles) return health;
+  const NodeId node = state_.bundle->nodes[index].id;
+  const SlotStatus& slot = get_slot(*entries_[index].status, track);
+  const MonotonicTime start_time = entries_[index].status_time - slot.trial_age;
+  const MonotonicTime observation_time = std::max(start_time, disturbance_time_);
+  // New keys alone cut nobody off for good, and a revocation must not revert.
+  bool can_stop_video = slot.baseline.has_restart;
+  for (const NodeId neighbor : slot.baseline.dropped_neighbors) {
+    const auto entry = indexes_.find(neighbor);
+    if (entry == indexes_.end()) continue;
+    can_stop_video = true;
+    if (neighbor.role == Role::kGateway || entries_[entry->second].status_time >= start_time + kChangeEffectDelay)
+      continue;
+    health.has_recovered = health.is_proven = false;
+    health.awaited_indexes.push_back(entry->second);
+    if (now - observation_time >= kDroppedNeighborTimeout)
+      health.failure = "its former neighbor " + to_string(neighbor) + " no longer answers";
+  }
+  if (!can_stop_video) return health;
+  // Cameras that have moved to this node since count too.
+  std::vector<ExpectedVideo> cameras = list_expected_video(node, start_time);
+  std::ranges::copy(slot.baseline.cameras, std::back_inserter(cameras));
+  const MonotonicTime recovery_time = start_time + kChangeEffectDelay + VideoMonitor::kProofDuration;
+  const MonotonicTime soak_end_time = start_time + (slot.baseline.has_restart ? get_soak(track) : 0s);
+  for (const ExpectedVideo& video : cameras) {
+    if (!indexes_.contains({Role::kCamera, video.camera})) continue;
+    const MonotonicTime proof_time = video_.get_proof_time(node, video);
+    health.has_recovered &= proof_time >= recovery_time;
+    health.is_proven &= proof_time >= std::max(recovery_time, soak_end_time);
+    if (now - std::max(observation_time, proof_time) >=
+            std::clamp(settings.revert_timeout, kMinVideoTimeout, kMaxVideoTimeout) &&
+        health.failure.empty())
+      health.failure = describe_missing_video(video_.get_observation(video.camera), video.camera);
+  }
+  return health;
+}
+
+void Rollout::follow_dropped_neighbors(MonotonicTime now, std::uint32_t index) {
+  const std::optional<NodeStatus>& status = entries_[index].status;
+  if (!status || !status->files.is_on_trial || status->files.baseline.dropped_neighbors.empty()) return;
+  const TrialHealth health = check_trial(now, index, kFiles);
+  for (const std::uint32_t neighbor : health.awaited_indexes) {
+    entries_[neighbor].is_stale = true;
+    entries_[neighbor].is_held_back |= !health.failure.empty() && is_running(index, kFiles) && is_live(now, index);
+  }
+}
+
 void Rollout::update_waves(MonotonicTime now) {
   // A wave's routes are planned without another wave's restarts, but its soak holds up only its own track.
-  bool is_node_away = false;
+  bool is_node_away = now - disturbance_time_ < kDisturbanceDuration;
   std::array<bool, kTrackCount> is_soaking{};
   is_rolling_out_ = false;
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
@@ -165,10 +257,13 @@ void Rollout::update_waves(MonotonicTime now) {
       entry.is_order_pending = false;
       entry.wave_track.reset();
     }
+    follow_dropped_neighbors(now, index);
     if (!entry.wave_track || is_lost(now, entry)) continue;
     is_rolling_out_ = true;
     const Track track = *entry.wave_track;
-    is_node_away |= !is_running(index, track) || !is_live(now, index);
+    // The next wave's baseline needs this wave's cameras.
+    is_node_away = is_node_away || !is_running(index, track) || !is_live(now, index) ||
+                   (get_slot(*entry.status, track).is_on_trial && !check_trial(now, index, track).has_recovered);
     // Once canaries have proven the files, their next wave waits only until this one is back.
     is_soaking[track] |=
         track == kRelease || !tracks_[kFiles].proven_roles.contains(state_.bundle->nodes[index].id.role);
@@ -226,19 +321,48 @@ bool Rollout::start_wave(MonotonicTime now, Track track, const Census& relays, c
   return true;
 }
 
+std::vector<NeighborTicket> Rollout::list_region_tickets(MonotonicTime now, std::uint32_t index) const {
+  const std::vector<BundleNode>& nodes = state_.bundle->nodes;
+  std::vector<std::uint32_t> region{index};
+  std::vector<NeighborTicket> tickets;
+  bool has_second_hop = false;
+  for (std::size_t position = 0; position < region.size(); ++position) {
+    if (nodes[region[position]].id.role != Role::kRelay) continue;
+    for (const std::uint32_t next : nodes[region[position]].neighbors) {
+      if (tickets.size() == kMaxRegionTicketCount || nodes[next].ticket.empty() || is_live(now, next) ||
+          is_running(next, kFiles) || std::ranges::count(region, next) > 0) {
+        continue;
+      }
+      region.push_back(next);
+      tickets.push_back({nodes[next].id, nodes[next].ticket});
+      has_second_hop |= position > 0;
+    }
+  }
+  // The node has its neighbors' tickets anyway.
+  return has_second_hop ? tickets : std::vector<NeighborTicket>();
+}
+
 bool Rollout::add_files_steps(MonotonicTime now, std::uint32_t index, SyncRequest& request) const {
   const Entry& entry = entries_[index];
   const SlotStatus& files = entry.status->files;
   const std::uint64_t serial = tracks_[kFiles].serial;
   if (!entry.refusals[kFiles].empty()) return false;
   if (files.is_on_trial) {
-    if (entry.status->uptime + (now - entry.status_time) < request.files_soak) return false;
-    request.confirmed_files_serial = files.running_serial;
+    const TrialHealth health = check_trial(now, index, kFiles);
+    if (health.is_proven && entry.status->uptime + (now - entry.status_time) >= request.files_soak) {
+      request.confirmed_files_serial = files.running_serial;
+    } else if (!health.failure.empty()) {
+      request.files_revert = {files.running_serial, health.failure};
+    } else {
+      return false;
+    }
   } else if (entry.wave_track == kFiles && entry.is_order_pending) {
     request.activated_files_serial = entry.wave_serial;
-  } else if (!is_running(index, kFiles) && files.staged_serial != serial && files.reverted_serial != serial) {
+  } else if (!is_running(index, kFiles) && files.staged_serial != serial && files.reverted_serial != serial &&
+             !entry.is_held_back) {
     request.files = state_.bundle->nodes[index].files;
     request.tickets = list_neighbor_tickets(*state_.bundle, state_.bundle->nodes[index]);
+    request.region_tickets = list_region_tickets(now, index);
   } else {
     return false;
   }
@@ -250,14 +374,20 @@ bool Rollout::add_release_steps(MonotonicTime now, std::uint32_t index, SyncRequ
   const NodeStatus& status = *entry.status;
   const TrackState& state = tracks_[kRelease];
   if (status.release.is_on_trial && (state.is_halted || !is_running(index, kRelease))) {
-    request.reverted_release_serial = status.release.running_serial;
+    request.release_revert = {status.release.running_serial, "its rollout has stopped"};
+    return true;
+  }
+  const TrialHealth health = status.release.is_on_trial ? check_trial(now, index, kRelease) : TrialHealth{};
+  if (!health.failure.empty()) {
+    request.release_revert = {status.release.running_serial, health.failure};
     return true;
   }
   if (state.serial == 0 || state.is_halted || !entry.refusals[kRelease].empty()) return false;
   // A node that runs the release still passes it on.
   if (status.image_serial != state.serial) request.manifest = state_.release->signed_manifest;
   if (entry.wave_track == kRelease && entry.is_order_pending) request.activated_release_serial = entry.wave_serial;
-  if (status.release.is_on_trial && status.uptime + (now - entry.status_time) >= request.release_soak)
+  if (status.release.is_on_trial && health.is_proven &&
+      status.uptime + (now - entry.status_time) >= request.release_soak)
     request.confirmed_release_serial = state.serial;
   return request.manifest || request.activated_release_serial != 0 || request.confirmed_release_serial != 0;
 }
@@ -280,8 +410,8 @@ std::optional<SyncRequest> Rollout::make_request(MonotonicTime now, std::uint32_
   const ManagementSettings& settings = state_.bundle->settings;
   SyncRequest request{.revert_timeout = settings.revert_timeout,
                       .is_rolling_out = is_rolling_out_,
-                      .files_soak = std::clamp(settings.soak, kMinFilesSoak, kMaxFilesSoak),
-                      .release_soak = settings.soak};
+                      .files_soak = get_soak(kFiles),
+                      .release_soak = get_soak(kRelease)};
   // A node that has not answered lately may have another state, and its path may carry little.
   if (!entry.status || entry.silence_time != kNever || entry.status->is_restarting ||
       (entry.step_count >= kMaxImmediateStepCount && wait < kMinPollInterval)) {
@@ -301,6 +431,10 @@ std::optional<std::pair<NodeId, SyncRequest>> Rollout::take_due_call(MonotonicTi
     entry.is_stale = false;
     entry.is_in_call = true;
     entry.has_sent_order = request->activated_files_serial != 0 || request->activated_release_serial != 0;
+    entry.has_sent_change = {request->files || request->activated_files_serial != 0,
+                             request->activated_release_serial != 0};
+    if (entry.has_sent_change[kFiles] || entry.has_sent_change[kRelease])
+      request->expected_video = list_expected_video(state_.bundle->nodes[index].id, now - VideoMonitor::kProofDuration);
     entry.step_count = now - entry.call_time > 2 * kMinPollInterval ? 1 : entry.step_count + 1;
     entry.call_time = now;
     entry.silence_time = std::min(entry.silence_time, now);
@@ -308,6 +442,15 @@ std::optional<std::pair<NodeId, SyncRequest>> Rollout::take_due_call(MonotonicTi
     return std::pair(state_.bundle->nodes[index].id, *std::move(request));
   }
   return std::nullopt;
+}
+
+void Rollout::record_contact(NodeId node) {
+  const auto index = indexes_.find(node);
+  if (index == indexes_.end()) return;
+  Entry& entry = entries_[index->second];
+  for (const Track track : {kFiles, kRelease}) {
+    if (entry.has_sent_change[track]) entry.open_serials[track] = entry.called_serials[track];
+  }
 }
 
 void Rollout::finish_call(MonotonicTime now, NodeId node, const std::optional<OperationResponse>& response) {
@@ -321,7 +464,7 @@ void Rollout::finish_call(MonotonicTime now, NodeId node, const std::optional<Op
   const auto* const status = std::get_if<NodeStatus>(&*response);
   const auto* const error = std::get_if<OperationError>(&*response);
   if (status == nullptr) {
-    entry = {.is_stale = false, .call_time = entry.call_time};
+    entry = {.status_time = now, .is_stale = false, .call_time = entry.call_time};
     entry.refusals.fill(error != nullptr ? error->message : "the node's response has an unknown format");
     return;
   }
@@ -333,6 +476,8 @@ void Rollout::finish_call(MonotonicTime now, NodeId node, const std::optional<Op
     const SlotStatus& slot = get_slot(*status, track);
     if (!slot.refusal.empty() && entry.called_serials[track] == tracks_[track].serial)
       entry.refusals[track] = slot.refusal;
+    const bool is_open = slot.is_on_trial || (status->is_restarting && entry.wave_track == track);
+    entry.open_serials[track] = is_open ? entry.called_serials[track] : 0;
     // Any node that runs a release has restarted into it.
     if (is_running(index->second, track) && !slot.is_on_trial && (track == kRelease || entry.wave_track == track))
       tracks_[track].proven_roles.insert(node.role);

@@ -6,6 +6,7 @@
 #include "management/desired_state.h"
 #include "management/fleet_progress.h"
 #include "management/operations.h"
+#include "management/video_monitor.h"
 #include "management/wave_planner.h"
 
 namespace ridgeline {
@@ -14,18 +15,20 @@ namespace ridgeline {
 // commands: a node that was dark gets what is current, and another gateway can take over at any time.
 class Rollout {
  public:
-  // Requires state.bundle.
-  explicit Rollout(DesiredState state);
+  // Requires state.bundle. `video` must outlive the rollout.
+  Rollout(MonotonicTime now, DesiredState state, const VideoMonitor& video);
 
   // Keeps what is known of the nodes that remain. Requires state.bundle.
   void set_desired_state(DesiredState state);
-  void set_gateway_live(GatewayId gateway, bool is_live);
+  void set_gateway_live(MonotonicTime now, GatewayId gateway, bool is_live);
   void handle_notification(NodeId node);
 
   // Halts, or starts the next wave.
   void update_waves(MonotonicTime now);
   // Returns the request for a node that is due a call, in turn. The caller must report its end.
   std::optional<std::pair<NodeId, SyncRequest>> take_due_call(MonotonicTime now);
+  // The node has begun to answer that call.
+  void record_contact(NodeId node);
   // `response` is empty if the node has not answered.
   void finish_call(MonotonicTime now, NodeId node, const std::optional<OperationResponse>& response);
 
@@ -38,6 +41,7 @@ class Rollout {
 
   struct Entry {
     std::optional<NodeStatus> status;
+    // Of the last answer.
     MonotonicTime status_time = kDistantPast;
     // The node has asked for a call, or its last call has failed.
     bool is_stale = true;
@@ -47,6 +51,12 @@ class Rollout {
     MonotonicTime silence_time = kNever;
     // The serials of the last call, to which a refusal applies.
     std::array<std::uint64_t, kTrackCount> called_serials{};
+    // Whether that call can start a trial.
+    std::array<bool, kTrackCount> has_sent_change{};
+    // The serial of a change that the node has begun to take or has on trial, as far as its answers tell. Otherwise 0.
+    std::array<std::uint64_t, kTrackCount> open_serials{};
+    // A neighbor has reverted, because the files cut this node off.
+    bool is_held_back = false;
     std::array<std::string, kTrackCount> refusals;
     // From its order to restart until that trial has ended.
     std::optional<Track> wave_track;
@@ -67,6 +77,17 @@ class Rollout {
     // The roles of which a node has restarted with success.
     std::set<Role> proven_roles;
   };
+  // How a trial compares with its baseline.
+  struct TrialHealth {
+    // Everything has worked since the trial began.
+    bool has_recovered = true;
+    // And still did after its soak.
+    bool is_proven = true;
+    // Why the node must revert, if it must.
+    std::string failure;
+    // The dropped neighbors that have yet to answer.
+    std::vector<std::uint32_t> awaited_indexes;
+  };
   // Of one role.
   struct Census {
     std::size_t preparing_count = 0;
@@ -82,11 +103,20 @@ class Rollout {
   [[nodiscard]] bool is_running(std::uint32_t index, Track track) const;
   [[nodiscard]] bool is_ready(std::uint32_t index, Track track) const;
   [[nodiscard]] bool is_live(MonotonicTime now, std::uint32_t index) const;
-  // It has restarted in a wave, and has not answered even after it should have reverted.
+  // It has taken a change, and has not answered even after it should have reverted.
   [[nodiscard]] bool is_lost(MonotonicTime now, const Entry& entry) const;
   [[nodiscard]] UpdateState get_state(MonotonicTime now, std::uint32_t index, Track track) const;
   [[nodiscard]] RolloutProgress get_progress(MonotonicTime now, Track track) const;
   [[nodiscard]] Census take_census(MonotonicTime now, Track track, Role role) const;
+  [[nodiscard]] Duration get_soak(Track track) const;
+  // Requires a status with a trial on `track`.
+  [[nodiscard]] TrialHealth check_trial(MonotonicTime now, std::uint32_t index, Track track) const;
+  // Without the cameras that a removal cuts off.
+  [[nodiscard]] std::vector<ExpectedVideo> list_expected_video(NodeId node, MonotonicTime proof_time) const;
+  // Of the nearest unreachable nodes behind this one that lack their files.
+  [[nodiscard]] std::vector<NeighborTicket> list_region_tickets(MonotonicTime now, std::uint32_t index) const;
+  // Makes the neighbors that a trial has dropped answer a call, or holds their own files back if it has failed.
+  void follow_dropped_neighbors(MonotonicTime now, std::uint32_t index);
   // Returns false if no wave is due.
   bool start_wave(MonotonicTime now, Track track, const Census& relays, const Census& cameras);
   // Both return whether they have added a step.
@@ -96,6 +126,9 @@ class Rollout {
   [[nodiscard]] std::optional<SyncRequest> make_request(MonotonicTime now, std::uint32_t index) const;
 
   DesiredState state_;
+  const VideoMonitor& video_;
+  // When this gateway began to lead, or another one came or went. The cameras then need time to show their video.
+  MonotonicTime disturbance_time_;
   // Indexed like the bundle's nodes.
   std::vector<Entry> entries_;
   std::unordered_map<NodeId, std::uint32_t> indexes_;

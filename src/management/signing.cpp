@@ -2,7 +2,7 @@
 
 #include <sodium.h>
 
-#include "core/byte_io.h"
+#include "wire/radio_node_id.h"
 
 namespace ridgeline {
 namespace {
@@ -26,6 +26,15 @@ SignedBytes Signer::sign_content(SignaturePurpose purpose, Bytes content) const 
   Bytes signature(crypto_sign_BYTES);
   crypto_sign_detached(signature.data(), nullptr, message.data(), message.size(), secret_key_.data());
   return {std::move(content), std::move(signature)};
+}
+
+Key Signer::derive_provisioning_key(NodeId node, std::uint32_t generation) const {
+  Key seed;
+  crypto_sign_ed25519_sk_to_seed(seed.data(), secret_key_.data());
+  Key key;
+  crypto_kdf_derive_from_key(key.data(), key.size(), std::uint64_t{generation} << 32 | pack_radio_node_id(node),
+                             "rl-provi", seed.data());
+  return key;
 }
 
 bool is_signed_by(const Key& public_key, SignaturePurpose purpose, const SignedBytes& bytes) {

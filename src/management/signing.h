@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "core/bytes.h"
+#include "core/ids.h"
 #include "core/key.h"
 
 namespace ridgeline {
@@ -22,6 +23,8 @@ class Signer {
 
   [[nodiscard]] const Key& get_public_key() const { return public_key_; }
   [[nodiscard]] SignedBytes sign_content(SignaturePurpose purpose, Bytes content) const;
+  // Only that node and the workstation have it, so it hides the node's files and tickets from the gateways.
+  [[nodiscard]] Key derive_provisioning_key(NodeId node, std::uint32_t generation = 0) const;
 
  private:
   Key public_key_{};

@@ -59,18 +59,20 @@ void TrialSlots::record_contact() {
   save_state(state_);
 }
 
-bool TrialSlots::start_trial(Slot slot, Duration revert_timeout) {
+bool TrialSlots::start_trial(Slot slot, TrialTerms terms) {
   RIDGELINE_CHECK(!state_.trial);
   return save_state({.base_digest = state_.base_digest,
                      .min_serial = std::max(state_.min_serial, slot.serial),
                      .confirmed = state_.confirmed,
                      .trial = std::move(slot),
-                     .revert_timeout = revert_timeout});
+                     .revert_timeout = terms.revert_timeout,
+                     .baseline = std::move(terms.baseline)});
 }
 
 bool TrialSlots::confirm_trial() {
   State state = state_;
   state.confirmed = std::exchange(state.trial, std::nullopt);
+  state.baseline = {};
   state.start_count = 0;
   return save_state(std::move(state));
 }
@@ -81,6 +83,7 @@ void TrialSlots::revert_trial(std::string reason) {
   state_.revert_reason = std::move(reason);
   state_.revert_reason.resize(std::min(state_.revert_reason.size(), kMaxReasonBytes));
   state_.trial.reset();
+  state_.baseline = {};
   state_.start_count = 0;
   save_state(state_);
 }

@@ -4,6 +4,7 @@
 
 #include "core/file_system.h"
 #include "core/units.h"
+#include "management/trial_baseline.h"
 
 namespace ridgeline {
 
@@ -13,7 +14,12 @@ struct TrialSlot {
   Bytes content;
 };
 
-// Two versions of a node's files, or of its program, over the installed one: the last that has reached a gateway, and
+struct TrialTerms {
+  Duration revert_timeout{};
+  TrialBaseline baseline;
+};
+
+// Two versions of a node's files, or of its program, over the installed one: the last that a gateway has confirmed, and
 // one on trial. They are in one file that is replaced atomically, so a power loss leaves the state before or after a
 // step. A method that returns false has had an I/O error, and has changed nothing.
 class TrialSlots {
@@ -32,6 +38,7 @@ class TrialSlots {
     std::optional<Slot> confirmed;
     std::optional<Slot> trial;
     Duration revert_timeout{};
+    TrialBaseline baseline;
     std::uint8_t start_count = 0;
     // Of the last trial that failed.
     std::uint64_t reverted_serial = 0;
@@ -51,7 +58,7 @@ class TrialSlots {
   // A gateway has called.
   void record_contact();
   // Requires that there is no trial.
-  bool start_trial(Slot slot, Duration revert_timeout);
+  bool start_trial(Slot slot, TrialTerms terms);
   bool confirm_trial();
   // Ends the trial for this object even after an I/O error. The count of starts then ends it on disk.
   void revert_trial(std::string reason);

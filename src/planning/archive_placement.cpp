@@ -199,14 +199,17 @@ void check_archive_steps_applied(const Registry& previous, const Registry& regis
     if (entry.is_removed) continue;
     node_count += id.role == Role::kArchive ? 1 : 0;
     adds_node |= id.role == Role::kArchive && is_new;
-    if (is_new) continue;
+  }
+  if (!adds_node || node_count <= archive::kMaxReplicaCount || !has_hashed_camera) return;
+  for (const auto& [id, entry] : registry.entries) {
+    const auto earlier = previous.entries.find(id);
+    if (entry.is_removed || earlier == previous.entries.end() || earlier->second.is_removed) continue;
     const NodeAction action = pending_actions.read_action(id);
     is_installed |= action != NodeAction::kInstall;
     if (action > NodeAction::kReload && (id.role == Role::kArchive || id.role == Role::kGateway))
       unapplied_label = entry.label;
   }
-  if (!adds_node || node_count <= archive::kMaxReplicaCount || !has_hashed_camera || !is_installed || !unapplied_label)
-    return;
+  if (!is_installed || !unapplied_label) return;
   throw ConfigError(fmt::format(
       R"(adding an archive node could hide footage, because the last action for "{}" is not confirmed; leave the row )"
       "out, apply each action, delete its file in pending/, and wait until all archive nodes are reconciled",

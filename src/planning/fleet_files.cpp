@@ -36,8 +36,12 @@ FleetBundle make_bundle(const Registry& registry, const Plan& plan, const Addres
   const std::vector<std::uint32_t> sites = list_radio_sites(plan);
   std::vector<std::uint32_t> node_indexes(plan.sites.size());
   for (std::uint32_t index = 0; index < sites.size(); ++index) node_indexes[sites[index]] = index;
-  const FleetKeys keys{Signer(*registry.signing_key), *registry.management_secret, registry.mesh_key};
-  FleetBundle bundle{registry.fleet_serial, plan.settings.management, std::vector<BundleNode>(sites.size())};
+  const FleetKeys keys{Signer(*registry.signing_key),
+                       *registry.management_secret,
+                       {registry.mesh_key, registry.find_accepted_mesh_key()},
+                       registry.key_epoch};
+  FleetBundle bundle{registry.fleet_serial, plan.settings.management, std::vector<BundleNode>(sites.size()),
+                     seal_gateway_ticket(keys.management_secret, {registry.fleet_serial, keys.mesh_keys})};
   run_in_parallel(sites.size(), [&](std::size_t index) {
     const PlannedSite& site = plan.sites[sites[index]];
     BundleNode& node = bundle.nodes[index] = make_bundle_node(keys, {site.id, bundle.serial, texts[sites[index]]},

@@ -9,8 +9,8 @@
 #include "planning/gateway_certificates.h"
 #include "planning/gateway_files.h"
 #include "planning/generated_file.h"
+#include "planning/parallel.h"
 #include "sites/projection.h"
-#include "terrain/parallel.h"
 
 namespace ridgeline {
 namespace {
@@ -23,21 +23,6 @@ constexpr const char* kSitesFileName = "sites.toml";
 
 DataRate convert_megabits(double rate_mbit_s) { return {std::llround(rate_mbit_s * 1e6)}; }
 
-// Rethrows the exception of the lowest index, if there is any.
-void run_checked_in_parallel(std::size_t count, const std::function<void(std::size_t)>& function) {
-  std::vector<std::exception_ptr> errors(count);
-  run_in_parallel(count, [&](std::size_t index) {
-    try {
-      function(index);
-    } catch (const std::exception&) {
-      errors[index] = std::current_exception();
-    }
-  });
-  for (const std::exception_ptr& error : errors) {
-    if (error) std::rethrow_exception(error);
-  }
-}
-
 }  // namespace
 
 NodeWriter::NodeWriter(const Plan& plan, const Registry& registry, const NetworkMap& network, HttpDirectory accounts,
@@ -48,6 +33,7 @@ NodeWriter::NodeWriter(const Plan& plan, const Registry& registry, const Network
       output_directory_(std::move(output_directory)),
       http_directory_(std::move(accounts)),
       radio_texts_(plan.sites.size()) {
+  if (registry.signing_key) signer_.emplace(*registry.signing_key);
   HttpDirectory sites;
   std::map<CameraId, Key> camera_keys;
   for (const auto& [id, entry] : registry.entries) {
@@ -61,6 +47,9 @@ NodeWriter::NodeWriter(const Plan& plan, const Registry& registry, const Network
   }
   for (const auto& [id, gateway] : network.gateways) http_directory_.gateway_urls.push_back(gateway.url);
   auto sites_future = std::async(std::launch::async, format_sites, std::cref(sites));
+  radio_addresses_.reserve(plan.sites.size());
+  for (const PlannedSite& site : plan.sites)
+    radio_addresses_.push_back(site.has_radio() ? network.radio.at(site.id) : SocketAddress{});
   camera_keys_text_ = format_camera_keys(camera_keys);
   toml::table placement;
   add_placement(registry.placement, placement);
@@ -77,8 +66,10 @@ NodeConfig NodeWriter::make_config(const PlannedSite& site) const {
   config.is_viewer_gateway = site.is_viewer_gateway;
   if (site.has_radio()) add_radio(site, config);
   if (!is_wired(site.id.role)) {
-    config.management_key =
-        derive_management_key(*registry_.management_secret, site.id, registry_.entries.at(site.id).key_generation);
+    const std::uint32_t generation = registry_.entries.at(site.id).key_generation;
+    config.management_key = derive_management_key(*registry_.management_secret, site.id, generation);
+    if (signer_) config.provisioning_key = signer_->derive_provisioning_key(site.id, generation);
+    config.key_epoch = registry_.key_epoch;
     config.signing_public_key = registry_.signing_public_key;
   }
   if (site.is_viewer_gateway) config.mesh.position = compute_position(site);
@@ -117,10 +108,8 @@ void NodeWriter::add_radio(const PlannedSite& site, NodeConfig& config) const {
   config.mesh.accepted_mesh_key = registry_.find_accepted_mesh_key();
   config.radio = {network_.radio.at(site.id)};
   if (site.rate_mbit_s) config.mesh.max_rate = convert_megabits(*site.rate_mbit_s);
-  for (const std::uint32_t index : site.neighbors) {
-    const NodeId neighbor = plan_.sites[index].id;
-    config.radio.neighbors[neighbor] = network_.radio.at(neighbor);
-  }
+  for (const std::uint32_t index : site.neighbors)
+    config.radio.neighbors[plan_.sites[index].id] = radio_addresses_[index];
 }
 
 void NodeWriter::add_gateway(NodeConfig& config) const {
@@ -148,8 +137,18 @@ NodeConfigText NodeWriter::format_files(const PlannedSite& site) const {
 
 fs::path NodeWriter::get_directory(NodeId id) const { return output_directory_ / "nodes" / make_directory_name(id); }
 
-PendingAction NodeWriter::compare_files(NodeId id, const NodeConfigText& text, bool was_registered,
-                                        KeysChange& last_keys_change) const {
+NodeWriter::KeysChange NodeWriter::compare_keys(NodeId id, const std::string& before, const std::string& after) const {
+  const auto parse_change = [&] {
+    return KeysChange{!list_restart_keys({"", before}, {"", after}).empty(), has_revocation({"", before}, {"", after})};
+  };
+  if (id.role != Role::kGateway) return parse_change();
+  const std::scoped_lock lock(gateway_keys_mutex_);
+  const auto [entry, is_new] = gateway_keys_changes_.try_emplace({before, after});
+  if (is_new) entry->second = parse_change();
+  return entry->second;
+}
+
+PendingAction NodeWriter::compare_files(NodeId id, const NodeConfigText& text, bool was_registered) const {
   const fs::path directory = get_directory(id);
   const NodeConfigText before{read_generated_file(directory / "node.toml"),
                               read_generated_file(directory / "keys.toml")};
@@ -158,15 +157,13 @@ PendingAction NodeWriter::compare_files(NodeId id, const NodeConfigText& text, b
   if (is_lost && !was_registered) return {NodeAction::kInstall};
   // A registered node whose files are lost may run with any keys.
   if (is_lost) return {NodeAction::kRestart, NodeAction::kRestart, read_node_host(id, directory)};
-  if (before.keys != last_keys_change.before || text.keys != last_keys_change.after) {
-    last_keys_change = {before.keys, text.keys, !list_restart_keys({"", before.keys}, {"", text.keys}).empty(),
-                        has_revocation(before, text)};
-  }
-  const bool needs_restart = last_keys_change.needs_restart ||
-                             (before.node != text.node && !list_restart_keys({before.node}, {text.node}).empty());
+  const KeysChange keys_change = compare_keys(id, before.keys, text.keys);
+  const bool needs_restart =
+      keys_change.needs_restart || (before.node != text.node && !list_restart_keys({before.node}, {text.node}).empty());
   const NodeAction action = needs_restart ? NodeAction::kRestart : NodeAction::kReload;
-  return {action, last_keys_change.has_revocation ? action : NodeAction::kNone,
-          needs_restart ? read_node_host(id, directory) : ""};
+  return {action, keys_change.has_revocation ? action : NodeAction::kNone,
+          needs_restart ? read_node_host(id, directory) : "", false,
+          !is_wired(id.role) && before.node != text.node && has_dropped_neighbor(before, text)};
 }
 
 void NodeWriter::write_files(NodeId id, const NodeConfigText& text) const {
@@ -176,27 +173,20 @@ void NodeWriter::write_files(NodeId id, const NodeConfigText& text) const {
 
 void NodeWriter::write_nodes(const std::function<bool(NodeId)>& was_registered, const ChangeRecorder& record_change) {
   std::vector<PendingAction> changes(plan_.sites.size());
+  // A wired node's files take megabytes, so they are formatted twice rather than kept.
+  const auto make_text = [&](std::size_t index) {
+    return is_wired(plan_.sites[index].id.role) ? format_files(plan_.sites[index]) : radio_texts_[index];
+  };
   run_checked_in_parallel(changes.size(), [&](std::size_t index) {
     const NodeId id = plan_.sites[index].id;
-    KeysChange keys_change;
-    if (!is_wired(id.role)) changes[index] = compare_files(id, radio_texts_[index], was_registered(id), keys_change);
+    changes[index] = compare_files(id, make_text(index), was_registered(id));
   });
-  KeysChange gateway_keys_change;
   for (std::size_t index = 0; index < changes.size(); ++index) {
-    const NodeId id = plan_.sites[index].id;
-    if (!is_wired(id.role)) {
-      record_change(id, changes[index]);
-      continue;
-    }
-    const NodeConfigText text = format_files(plan_.sites[index]);
-    KeysChange archive_keys_change;
-    const PendingAction change = compare_files(id, text, was_registered(id),
-                                               id.role == Role::kGateway ? gateway_keys_change : archive_keys_change);
-    record_change(id, change);
-    if (change.action != NodeAction::kNone) write_files(id, text);
+    record_change(plan_.sites[index].id, changes[index]);
+    if (changes[index].drops_neighbor) relinked_nodes_.insert(plan_.sites[index].id);
   }
   run_checked_in_parallel(changes.size(), [&](std::size_t index) {
-    if (changes[index].action != NodeAction::kNone) write_files(plan_.sites[index].id, radio_texts_[index]);
+    if (changes[index].action != NodeAction::kNone) write_files(plan_.sites[index].id, make_text(index));
   });
   write_gateway_files(output_directory_, network_.list_gateways(), {kSitesFileName, sites_text_},
                       [&](NodeId id) { record_change(id, {NodeAction::kReload}); });

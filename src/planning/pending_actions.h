@@ -14,6 +14,8 @@ struct PendingAction {
   std::string previous_host;
   // For a change: the node may run although its `install` is pending.
   bool may_be_installed = false;
+  // For a change: it omits a radio neighbor, or has one at another address.
+  bool drops_neighbor = false;
 };
 
 // deliver_over_ssh() deletes a file only if it is still the one that it opened. So every change replaces the file, and

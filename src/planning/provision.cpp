@@ -50,6 +50,31 @@ void warn_of_moves(const Plan& plan, const std::map<NodeId, PendingAction>& acti
                   format_list(moves, 10)));
 }
 
+// The neighbors would send to the new address at once, and the node would never get the order to listen there.
+void check_moves_use_ssh(const Registry& registry, const Plan& plan, const NetworkMap& network,
+                         const RegistryChanges& changes, const PendingActions& pending_actions) {
+  const std::map<std::string, std::string> addresses = read_recorded_addresses(registry, "radio");
+  std::map<NodeId, PendingAction> actions;
+  for (const NodeId id : pending_actions.list_nodes()) actions[id] = pending_actions.read_action_and_host(id).first;
+  std::vector<std::string> moves;
+  for (const PlannedSite& site : plan.sites) {
+    const auto recorded = addresses.find(to_string(site.id));
+    if (is_wired(site.id.role) || recorded == addresses.end()) continue;
+    const PendingAction& pending = actions[site.id];
+    const SocketAddress& address = network.radio.at(site.id);
+    // After a run whose restart is pending, the node is still at the host from before that run.
+    const bool has_earlier_move = pending.action == NodeAction::kRestart && !pending.previous_host.empty();
+    const std::string& previous = has_earlier_move ? pending.previous_host : recorded->second;
+    if (previous == (has_earlier_move ? address.format_host() : to_string(address))) continue;
+    if (pending.action != NodeAction::kInstall && std::ranges::count(changes.ssh_labels, site.label) == 0)
+      moves.push_back(fmt::format("{} (was {})", site.label, previous));
+  }
+  if (moves.empty()) return;
+  throw ConfigError(fmt::format(
+      "a new address cannot be applied through the mesh: {}. Pass --ssh ID for each, or restore the address",
+      format_list(moves, 10)));
+}
+
 // Nodes that are two steps of a rotation apart reject each other's frames.
 void check_rotation_step(const Registry& registry, const Plan& plan, const fs::path& nodes_directory,
                          const PendingActions& pending_actions) {
@@ -110,13 +135,14 @@ std::string read_node_host(NodeId id, const fs::path& directory) try {
 }
 
 ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, const RegistryChanges& changes,
-                                const std::function<ReconciledDisks()>& fetch_reconciled_disks) {
+                                const std::function<ReconciledDisks()>& fetch_reconciled_disks,
+                                RegistryPreloader* preloader) {
   const FileDescriptor lock = lock_directory(output_directory);
   const fs::path registry_path = output_directory / kRegistryFile;
   const fs::path nodes_directory = output_directory / "nodes";
   const PendingActions pending_actions(output_directory);
   ProvisionResult result{.warnings = list_warnings(plan)};
-  const Registry previous_registry = open_registry(output_directory, plan, result.warnings);
+  const Registry previous_registry = open_registry(output_directory, plan, preloader, result.warnings);
   Registry registry = previous_registry;
   std::ranges::move(update_registry(registry, plan, changes), std::back_inserter(result.warnings));
   check_archive_steps_applied(previous_registry, registry, pending_actions);
@@ -126,6 +152,8 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
     check_rotation_step(previous_registry, plan, nodes_directory, pending_actions);
   const NetworkMap network = build_network_map(plan);
   check_addresses(output_directory, previous_registry, plan, network);
+  if (changes.is_applied_over_mesh && !changes.rotates_mesh_key)
+    check_moves_use_ssh(previous_registry, plan, network, changes, pending_actions);
   restore_files(output_directory, previous_registry, changes.replaces_all_keys, result.warnings);
   auto sites_future = std::async(std::launch::async, format_registry_sites, std::cref(registry));
   NodeWriter writer(plan, registry, network, prepare_accounts(output_directory), output_directory);
@@ -149,7 +177,11 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
   const auto was_registered = [&](NodeId id) {
     return previous_registry.entries.contains(id) && !previous_registry.entries.at(id).is_removed;
   };
+  const std::vector<NodeId> pending_list = pending_actions.list_nodes();
+  const std::set<NodeId> pending_nodes(pending_list.begin(), pending_list.end());
   const auto record_change = [&](NodeId id, const PendingAction& change) {
+    // Nearly every node has neither a change nor a file.
+    if (change.action == NodeAction::kNone && !pending_nodes.contains(id) && actions.try_emplace(id).second) return;
     const PendingAction merged = pending_actions.add_change(id, get_host(id), change);
     if (merged.action != NodeAction::kNone || !actions.contains(id)) actions[id] = merged;
   };
@@ -168,6 +200,7 @@ ProvisionResult provision_nodes(Plan plan, const fs::path& output_directory, con
     if (is_restored && pending_actions.contains(site.id)) record_change(site.id, {NodeAction::kReload});
   }
   writer.write_nodes(was_registered, record_change);
+  result.relinked_nodes = writer.get_relinked_nodes();
   const auto record_reload = [&](NodeId id) { record_change(id, {NodeAction::kReload}); };
   write_terrain_files(plan, nodes_directory, record_reload);
   write_fleet_files(output_directory, plan, bundle_future.get(), record_reload);

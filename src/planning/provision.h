@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "planning/registry.h"
+#include "planning/registry_preloader.h"
 
 namespace ridgeline {
 
@@ -28,6 +28,8 @@ struct ProvisionResult {
   std::uint64_t fleet_serial = 0;
   // 1 or 2 during a rotation of the mesh key, and otherwise 0.
   int rotation_step = 0;
+  // The relays and cameras that this run takes a link from.
+  std::set<NodeId> relinked_nodes;
 };
 
 // The footage disks of each running archive node that is reconciled, by its site ID.
@@ -44,6 +46,7 @@ std::string read_node_host(NodeId id, const std::filesystem::path& directory);
 // Throws ConfigError, before it changes any existing file, or std::system_error.
 ProvisionResult provision_nodes(Plan plan, const std::filesystem::path& output_directory,
                                 const RegistryChanges& changes = {},
-                                const std::function<ReconciledDisks()>& fetch_reconciled_disks = {});
+                                const std::function<ReconciledDisks()>& fetch_reconciled_disks = {},
+                                RegistryPreloader* preloader = nullptr);
 
 }  // namespace ridgeline

@@ -144,7 +144,15 @@ void replace_keys(Registry& registry, const RegistryChanges& changes) {
   }
   if (changes.replaces_wired_key || changes.replaces_all_keys) registry.wired_key = generate_key();
   if (!registry.management_secret || changes.replaces_all_keys) registry.management_secret = generate_key();
-  if (!registry.signing_public_key || changes.replaces_all_keys) {
+  if (changes.keeps_signing_key && !registry.signing_key)
+    throw ConfigError(
+        fmt::format("--new-gateway-keys: {} has no signing_key; use --new-keys --ssh-only", kRegistryFile));
+  if (changes.keeps_signing_key) {
+    // The time keeps it rising after a restore from an old backup.
+    const auto minute_count = static_cast<std::uint32_t>(std::chrono::system_clock::now().time_since_epoch() / 1min);
+    registry.key_epoch = std::max(registry.key_epoch + 1, minute_count);
+  }
+  if (!registry.signing_public_key || (changes.replaces_all_keys && !changes.keeps_signing_key)) {
     registry.signing_key = generate_key();
     registry.signing_public_key = Signer(*registry.signing_key).get_public_key();
   }
@@ -175,6 +183,7 @@ Registry load_registry(const std::filesystem::path& path) {
   if (root.has_key("management_secret")) registry.management_secret = read_key(root, "management_secret");
   if (root.has_key("signing_key")) registry.signing_key = read_key(root, "signing_key");
   if (root.has_key("signing_public_key")) registry.signing_public_key = read_key(root, "signing_public_key");
+  registry.key_epoch = root.find_integer("key_epoch", 0, kMaxKeyEpoch).value_or(0);
   registry.fleet_serial = root.find_integer("fleet_serial", 0, std::int64_t{1} << 53).value_or(0);
   registry.fleet_digest = root.find_integer("fleet_digest", 0, std::numeric_limits<std::int64_t>::max()).value_or(0);
   for (const TomlTable& table : root.get_tables("site")) {
@@ -220,6 +229,7 @@ std::string format_registry(const Registry& registry, const std::string& sites_t
   if (registry.management_secret) root.insert("management_secret", format_key(*registry.management_secret));
   if (registry.signing_key) root.insert("signing_key", format_key(*registry.signing_key));
   if (registry.signing_public_key) root.insert("signing_public_key", format_key(*registry.signing_public_key));
+  if (registry.key_epoch > 0) root.insert("key_epoch", registry.key_epoch);
   if (registry.next_mesh_key) root.insert("next_mesh_key", format_key(*registry.next_mesh_key));
   if (registry.previous_mesh_key) root.insert("previous_mesh_key", format_key(*registry.previous_mesh_key));
   return "# Every node's identity and keys, and the accounts. Keep it secret, and back it up.\n" + format_table(root) +

@@ -40,6 +40,8 @@ struct Registry {
   // The seed of the key that signs nodes' files and releases. A gateway's copy has only the public key.
   std::optional<Key> signing_key;
   std::optional<Key> signing_public_key;
+  // As NodeKeys::epoch.
+  std::uint32_t key_epoch = 0;
   // Of the last FleetBundle.
   std::uint64_t fleet_serial = 0;
   std::uint64_t fleet_digest = 0;
@@ -65,6 +67,10 @@ struct RegistryChanges {
   bool rotates_mesh_key = false;
   // Dark nodes then hold up no step of a rotation, and nodes that have reverted try again.
   bool is_applied_over_mesh = false;
+  // With is_applied_over_mesh: the relays and cameras that get their files over SSH all the same.
+  std::vector<std::string> ssh_labels;
+  // With replaces_all_keys. No gateway has that key, and nodes need it to take the others through the mesh.
+  bool keeps_signing_key = false;
 };
 
 Registry make_registry(GeographicPosition origin);

@@ -8,6 +8,7 @@
 #include "planning/gateway_certificates.h"
 #include "planning/gateway_files.h"
 #include "planning/generated_file.h"
+#include "planning/parallel.h"
 #include "planning/provision.h"
 #include "planning/report_text.h"
 #include "planning/settings_record.h"
@@ -36,9 +37,11 @@ bool is_restored(const fs::path& output_directory, const Registry& registry) {
 std::vector<fs::path> list_node_directories(const fs::path& output_directory) {
   std::vector<fs::path> directories;
   if (!fs::exists(output_directory / "nodes")) return directories;
-  for (const fs::directory_entry& entry : fs::directory_iterator(output_directory / "nodes")) {
-    if (fs::exists(entry.path() / "node.toml")) directories.push_back(entry.path());
-  }
+  directories.assign(fs::directory_iterator(output_directory / "nodes"), {});
+  run_checked_in_parallel(directories.size(), [&](std::size_t index) {
+    if (!fs::exists(directories[index] / "node.toml")) directories[index].clear();
+  });
+  std::erase_if(directories, std::mem_fn(&fs::path::empty));
   return directories;
 }
 
@@ -138,17 +141,6 @@ void discard_outdated_files(const fs::path& output_directory, const Registry& co
   warnings.push_back(fmt::format("{0} differs from the gateway's copy, and is moved to {0}.old", kAccountsFile));
 }
 
-// By node name. Empty for a registry of a release that recorded none.
-std::map<std::string, std::string> read_recorded_addresses(const Registry& registry, std::string_view network_name) {
-  const auto record = registry.files.find(kLastAddressesFile);
-  std::istringstream stream(record == registry.files.end() ? "" : record->second);
-  std::map<std::string, std::string> addresses;
-  for (std::string network, name, address; stream >> network >> name >> address;) {
-    if (network == network_name) addresses[name] = address;
-  }
-  return addresses;
-}
-
 // Saves parsing a copy that is neither newer than the registry, nor has other sites.
 bool is_from_same_run(std::string_view copy_text, std::string_view registry_text, std::int64_t serial) {
   const std::size_t sites_offset = registry_text.find("\n[[site]]\n");
@@ -172,7 +164,8 @@ bool has_registry_copy(const fs::path& output_directory, NodeId node) {
   return fs::exists(get_copy_path(output_directory, node));
 }
 
-Registry open_registry(const fs::path& output_directory, const Plan& plan, std::vector<std::string>& warnings) {
+Registry open_registry(const fs::path& output_directory, const Plan& plan, RegistryPreloader* preloader,
+                       std::vector<std::string>& warnings) {
   const fs::path path = output_directory / kRegistryFile;
   auto directories_future = std::async(std::launch::async, list_node_directories, output_directory);
   if (!fs::exists(path)) {
@@ -180,11 +173,12 @@ Registry open_registry(const fs::path& output_directory, const Plan& plan, std::
     throw ConfigError(fmt::format("{} is missing, but {} is not empty; restore it, or every node gets a new ID and key",
                                   path.string(), (output_directory / "nodes").string()));
   }
-  Registry registry = load_registry(path);
+  const std::string backup_text = read_text_file(path);
+  std::optional<Registry> preloaded = preloader != nullptr ? preloader->take_registry(backup_text) : std::nullopt;
+  Registry registry = preloaded ? *std::move(preloaded) : load_registry(path);
   const std::vector<fs::path> directories = directories_future.get();
   const std::map<std::string, std::string> backup_files = registry.files;
   const std::int64_t backup_serial = registry.serial;
-  const std::string backup_text = read_text_file(path);
   std::set<std::string> copy_texts;
   std::set<decltype(find_file_identity(path))> identities{std::nullopt};
   for (const fs::path& directory : directories) {
@@ -281,6 +275,16 @@ std::map<NodeId, std::string> find_unapplied_removals(const fs::path& output_dir
     }
   }
   return hosts;
+}
+
+std::map<std::string, std::string> read_recorded_addresses(const Registry& registry, std::string_view network_name) {
+  const auto record = registry.files.find(kLastAddressesFile);
+  std::istringstream stream(record == registry.files.end() ? "" : record->second);
+  std::map<std::string, std::string> addresses;
+  for (std::string network, name, address; stream >> network >> name >> address;) {
+    if (network == network_name) addresses[name] = address;
+  }
+  return addresses;
 }
 
 void record_addresses(const fs::path& output_directory, const NetworkMap& network) {

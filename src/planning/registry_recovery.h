@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "planning/network_map.h"
-#include "planning/registry.h"
+#include "planning/registry_preloader.h"
 
 namespace ridgeline {
 
@@ -15,7 +15,7 @@ bool has_registry_copy(const std::filesystem::path& output_directory, NodeId nod
 
 // Returns the newest of registry.toml and the gateways' copies, or a new registry for an unused directory. Throws
 // ConfigError if the result could give a node's number to another site of `plan`, or its settings could lose footage.
-Registry open_registry(const std::filesystem::path& output_directory, const Plan& plan,
+Registry open_registry(const std::filesystem::path& output_directory, const Plan& plan, RegistryPreloader* preloader,
                        std::vector<std::string>& warnings);
 
 // After a restore, throws ConfigError if the gateways' files have a node at another address than `network`. The node
@@ -27,6 +27,9 @@ void check_addresses(const std::filesystem::path& output_directory, const Regist
 // run. Each has its host, or "" if that copy has no addresses.
 std::map<NodeId, std::string> find_unapplied_removals(const std::filesystem::path& output_directory,
                                                       const Registry& registry);
+
+// By node name. `network_name` is "radio" or "wired". Empty for a registry of a release that recorded none.
+std::map<std::string, std::string> read_recorded_addresses(const Registry& registry, std::string_view network_name);
 
 // Writes the addresses to a file of Registry::files. A gateway's node.toml has no serial, and only its neighbors' radio
 // addresses.

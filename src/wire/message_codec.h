@@ -30,6 +30,10 @@ class FieldWriter {
   void write(Duration value) { writer_.write<std::int64_t>(value.count()); }
   void write(BlockId value) { writer_.write(value.to_number()); }
   void write(const std::string& text) { write(Bytes(text.begin(), text.end())); }
+  void write(const Bytes& bytes) {
+    write(static_cast<std::uint32_t>(bytes.size()));
+    writer_.write_bytes(bytes);
+  }
   void write(const Block& block) {
     write_block_header(writer_, block.header);
     message_.body = block.media;
@@ -86,6 +90,10 @@ class FieldReader {
   void read(std::string& text) {
     const ByteView bytes = reader_.read_bytes(reader_.read<std::uint32_t>());
     text.assign(bytes.begin(), bytes.end());
+  }
+  void read(Bytes& value) {
+    const ByteView bytes = reader_.read_bytes(reader_.read<std::uint32_t>());
+    value.assign(bytes.begin(), bytes.end());
   }
   void read(Block& block) {
     block = {read_block_header(reader_), message_.body};

@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -67,6 +68,8 @@ class Installation:
         self.output_directory = directory / "output"
         self.sites = dict(SITES)
         self.nodes = {}
+        # These take neither files nor tickets from the mesh.
+        self.unmanaged_sites = set()
         self.processes = {}
         self.video_path = directory / "video.mp4"
         run_command("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc2=size=320x180:rate=15:duration=2",
@@ -93,19 +96,21 @@ class Installation:
         return {node["id"]: node["action"] for node in result["nodes"] if node["action"] != "none"}
 
     def deploy_sites(self, *options, skipped_site=None):
-        """Provisions, and applies each action. `skipped_site` and removed nodes keep running with their old files."""
+        """Provisions, and applies each action. `skipped_site` and removed nodes get no files over SSH."""
         actions = self.provision_sites(*options)
         shutil.rmtree(self.output_directory / "pending", ignore_errors=True)
-        for site, action in actions.items():
+        # As in `apply`, the gateways come first, or they would bring a node back to its old files.
+        for site, action in sorted(actions.items(), key=lambda item: not self.nodes[item[0]]["wired_address"]):
             if action != "remove" and site != skipped_site:
                 self.apply_action(site, action)
         return actions
 
     def apply_action(self, site, action):
-        # With fleet.bin, a gateway would replace the files that a test edits or holds back.
         shutil.copytree(self.output_directory / "nodes" / self.nodes[site]["directory"],
-                        self.directory / "hosts" / site, dirs_exist_ok=True,
-                        ignore=shutil.ignore_patterns("fleet.bin"))
+                        self.directory / "hosts" / site, dirs_exist_ok=True)
+        if site in self.unmanaged_sites:
+            path = self.directory / "hosts" / site / "keys.toml"
+            path.write_text(re.sub("provisioning_key = .*", "", path.read_text()))
         if action == "install":
             self.create_host(site)
         if action == "reload":

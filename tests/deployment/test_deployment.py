@@ -5,6 +5,7 @@ import datetime
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import struct
@@ -25,6 +26,9 @@ PASSWORDS = {"viewer": "viewer-s3cret", "operator": "operator-s3cret"}
 VIDEO_PASSWORD = "camera-s3cret"
 MAX_SUBSCRIPTION_COUNT = 16_384
 ALL_PROTOCOLS = 3
+RSYNC_STUB = '#!/bin/sh\ncp -r --remove-destination "$4." "$(basename "$4")"\n'
+# It returns when the test has run its command.
+SSH_STUB = '#!/bin/sh\necho "$*" > request.new && mv request.new request; while [ -e request ]; do sleep 0.05; done\n'
 
 
 def format_current_time():
@@ -179,8 +183,9 @@ class DeploymentTest(unittest.TestCase):
             installation.wait_until_live("C-KEY")
         self.assertEqual(actions, {"C-KEY": "restart", "G1": "reload", "G2": "reload"})
 
-    def test_a_new_mesh_key_shuts_out_a_relay_that_is_still_listed(self):
+    def test_a_new_mesh_key_shuts_out_a_listed_relay_that_cannot_open_its_ticket(self):
         installation = self.installation
+        installation.unmanaged_sites.add("R-OLD")
         installation.sites |= {"R-OLD": "relay,45.040,-120.05", "C-FAR": "camera,45.040,-120.08"}
         installation.deploy_sites()
         installation.wait_until_live("C-FAR")
@@ -198,7 +203,12 @@ class DeploymentTest(unittest.TestCase):
     def test_rotating_the_mesh_key_interrupts_no_stream_and_survives_reboots(self) -> None:
         installation = self.installation
         old_key_id = wait_until(lambda: installation.get_node("C1").get("mesh_key_id"), "C1 has reported")
+        installation.unmanaged_sites.add("R3")
+        installation.apply_action("R3", "restart")
+        self.addCleanup(installation.apply_action, "R3", "restart")
+        self.addCleanup(installation.unmanaged_sites.remove, "R3")
         for _ in range(3):
+            installation.wait_until_live("C1", "C2")
             # C1 reaches only R3 and R4, so it needs the relay that reboots with the previous step's files.
             with self.assert_uninterrupted("C1", "C2"):
                 actions = installation.deploy_sites("--rotate-mesh-key", skipped_site="R3")
@@ -288,6 +298,48 @@ class DeploymentTest(unittest.TestCase):
         for path in [*installation.directory.glob("*.log"), *Path("/proc").glob("[0-9]*/cmdline")]:
             for secret in [*keys, *tokens.values(), *PASSWORDS.values(), VIDEO_PASSWORD]:
                 self.assertNotIn(secret.encode(), path.read_bytes(), path)
+
+    def test_a_token_that_is_revoked_during_an_apply_is_refused_once_nothing_is_pending(self):
+        installation = self.installation
+        leaked_token = installation.get_operator_token()
+        stub_directory = installation.directory / "stubs"
+        stub_directory.mkdir()
+        for name, text in (("rsync", RSYNC_STUB), ("ssh", SSH_STUB)):
+            (stub_directory / name).write_text(text)
+            (stub_directory / name).chmod(0o755)
+        sites = {row["directory"]: site for site, row in installation.nodes.items()}
+
+        def run_apply(on_action=lambda site: None):
+            process = subprocess.Popen([BINARY_DIRECTORY / "ridgeline", "apply", "../sites.csv", "../output",
+                                        "--ssh-only"], cwd=stub_directory, stdout=subprocess.DEVNULL,
+                                       env=os.environ | {"PATH": f"{stub_directory}:{os.environ['PATH']}"})
+            request_path = stub_directory / "request"
+            while wait_until(lambda: request_path.exists() or process.poll() is not None, "apply acts or ends"):
+                if not request_path.exists():
+                    return self.assertEqual(process.returncode, 0)
+                name = re.search(r"reload-or-restart ridgeline-(\S+)", request_path.read_text())[1].replace("@", "-")
+                shutil.copytree(stub_directory / name, installation.directory / "hosts" / sites[name],
+                                dirs_exist_ok=True)
+                installation.reload_node(sites[name])
+                on_action(sites[name])
+                request_path.unlink()
+
+        def revoke_token(site):
+            if site == "G1":
+                (installation.output_directory / "operator.token").unlink()
+                installation.provision_sites()
+
+        with open(installation.output_directory / "accounts.toml", "a") as accounts:
+            accounts.write("[[token]]\nname = 'extra'\n"
+                           + installation.run_ridgeline("create-token", stub_directory / "extra.token"))
+        run_apply(revoke_token)
+        pending_directory = installation.output_directory / "pending"
+        if os.listdir(pending_directory):
+            run_apply()
+        self.assertEqual((installation.provision_sites(), os.listdir(pending_directory)), ({}, []))
+        for gateway in ("G1", "G2"):
+            self.assertEqual([installation.send_request("/api/v1/cameras", token, gateway)[0]
+                              for token in (leaked_token, installation.get_operator_token())], [401, 200])
 
     def test_a_reload_names_the_changes_that_need_a_restart(self):
         path = self.installation.directory / "hosts/C1/node.toml"

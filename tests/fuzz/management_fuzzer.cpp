@@ -22,6 +22,7 @@ class Exchange final : FilesHost, MeshPort, Radio {
     run_for(3s);
     call_node({.files = make_bundle_node({signer_}, {kNode, 2, {"node", "keys"}}).files,
                .tickets = {{kNode, ticket_}},
+               .region_tickets = {{kNode, ticket_}},
                .manifest = release_.signed_manifest});
     run_for(1s);
     call_node({.activated_release_serial = 1, .confirmed_files_serial = 2});
@@ -37,7 +38,7 @@ class Exchange final : FilesHost, MeshPort, Radio {
   enum Channel : std::uint8_t { kOperation = 16, kRequestPacket, kNeighborPacket, kUnkeyedFrame };
 
   void boot_node() {
-    AgentConfig config{kNode, BootId{1}, now_, {}, signer_.get_public_key()};
+    AgentConfig config{kNode, BootId{1}, now_, signer_.derive_provisioning_key(kNode), signer_.get_public_key()};
     config.log_message = [](std::string_view /*message*/) {};
     launch_release(disk_, "", {}, [&](const ReleaseProgram& program) {
       // No input may run other bytes than the signed ones.
@@ -48,6 +49,7 @@ class Exchange final : FilesHost, MeshPort, Radio {
     agent_.emplace(config, disk_, static_cast<FilesHost&>(*this));
     agent_->set_radio(*this);
     tickets_.set_tickets({{kNode, ticket_}});
+    tickets_.set_region_tickets({{kNode, ticket_}, {{Role::kRelay, 2}, ticket_}});
   }
 
   Bytes mutate_bytes(Channel channel, ByteView bytes) {
@@ -81,7 +83,7 @@ class Exchange final : FilesHost, MeshPort, Radio {
     }
   }
 
-  [[nodiscard]] MeshKeys check_files(const NodeConfigText& /*text*/) const override { return {}; }
+  [[nodiscard]] LinkSettings check_files(const NodeConfigText& /*text*/) const override { return {}; }
   [[nodiscard]] bool needs_restart(const NodeConfigText& /*running*/, const NodeConfigText& /*text*/) const override {
     return false;
   }
@@ -114,7 +116,7 @@ class Exchange final : FilesHost, MeshPort, Radio {
   Signer signer_{Key{}};
   Bytes program_ = Bytes(3000, 7);
   Release release_ = make_release(signer_, 1, {{{}, 0, 3000}}, program_);
-  Bytes ticket_ = seal_ticket({}, 1, {1});
+  Bytes ticket_ = seal_ticket(signer_.derive_provisioning_key(kNode), 1, {1}, {});
   SimulatedFileSystem disk_;
   std::optional<NodeAgent> agent_;
   ChannelServer server_{{}, BootId{1}, std::bind_front(&Exchange::answer_call, this)};
@@ -132,7 +134,8 @@ void run_fuzz_input(ByteView input) {
   check_round_trip(input, parse_operation_response, encode_operation_response);
   check_round_trip(input, parse_fleet_bundle, encode_fleet_bundle);
   check_round_trip(input, parse_release, encode_release);
-  parse_desired_files(input);
+  open_desired_files({}, input);
+  open_gateway_ticket({}, input);
   if (const std::optional<ReleaseManifest> manifest = parse_manifest(input)) extract_program(*manifest, input, {});
   parse_forwarded_packet({{input.begin(), input.end()}});
   open_request({}, input);

@@ -13,7 +13,7 @@ using testing::HasSubstr;
 
 constexpr NodeId kNode{Role::kRelay, 7};
 constexpr NodeId kNeighbor{Role::kRelay, 8};
-constexpr Key kSecret{1};
+constexpr Key kManagementKey{1};
 constexpr Duration kRevertTimeout = 20s;
 constexpr Duration kStep = 10ms;
 const NodeConfigText kInstalled{"installed", "A"};
@@ -26,7 +26,7 @@ class AgentTest : public testing::Test, protected FilesHost, protected MeshPort,
   void boot_node() {
     agent.reset();
     AgentConfig config{
-        kNode, BootId{++boot_count}, now, derive_management_key(kSecret, kNode), signer.get_public_key(), installed};
+        kNode, BootId{++boot_count}, now, signer.derive_provisioning_key(kNode), signer.get_public_key(), installed};
     config.log_message = [](std::string_view /*message*/) {};
     running_program.clear();
     launch_release(disk, installed_version, {}, [&](const ReleaseProgram& program) {
@@ -99,14 +99,15 @@ class AgentTest : public testing::Test, protected FilesHost, protected MeshPort,
     call_node({.confirmed_release_serial = serial});
   }
 
-  [[nodiscard]] MeshKeys check_files(const NodeConfigText& text) const override {
+  [[nodiscard]] LinkSettings check_files(const NodeConfigText& text) const override {
     if (text.node == invalid_text) throw ConfigError("unknown key");
-    return {{static_cast<std::uint8_t>(text.keys.at(0))}};
+    return {{{{static_cast<std::uint8_t>(text.keys.at(0))}}, kManagementKey, key_epoch}};
   }
   [[nodiscard]] bool needs_restart(const NodeConfigText& running, const NodeConfigText& text) const override {
     return running.node != text.node && (running.node.starts_with("restart") || text.node.starts_with("restart"));
   }
   void reload_files(const NodeConfigText& /*text*/) override {}
+  void replace_management_key(const Key& key) override { management_key = key; }
 
   [[nodiscard]] bool has_route() const override { return is_routed; }
   [[nodiscard]] Duration get_packet_wait() const override { return 0us; }
@@ -135,8 +136,8 @@ class AgentTest : public testing::Test, protected FilesHost, protected MeshPort,
   void broadcast(MonotonicTime /*now*/, ByteView frame) override { tickets.answer_request(now, frame, *this); }
 
   void offer_ticket(NodeId owner, std::uint64_t serial, char key) {
-    tickets.set_tickets(
-        {{kNode, seal_ticket(derive_management_key(kSecret, owner), serial, {static_cast<std::uint8_t>(key)})}});
+    tickets.set_tickets({{kNode, seal_ticket(signer.derive_provisioning_key(owner), serial,
+                                             {static_cast<std::uint8_t>(key)}, kManagementKey)}});
   }
 
   const Signer signer{Key{2}};
@@ -148,6 +149,9 @@ class AgentTest : public testing::Test, protected FilesHost, protected MeshPort,
   std::uint64_t boot_count = 0;
   Bytes running_program;
   char mesh_key = 0;
+  Key management_key{};
+  // Of every file.
+  std::uint32_t key_epoch = 0;
   bool is_routed = true;
   Release release;
   ImageServer server{[this](std::uint64_t serial, std::uint32_t index) {
@@ -245,7 +249,7 @@ TEST_F(AgentTest, TakesOnlyItsOwnNewerTicketAndOnlyWithoutARoute) {
   for (const auto& [owner, serial] : {std::pair(kNeighbor, 6), {kNode, 4}}) {
     // Even unasked.
     Bytes frame{kUnkeyedFrameMarker, 1};
-    ByteWriter(frame).write_bytes(seal_ticket(derive_management_key(kSecret, owner), serial, {'X'}));
+    ByteWriter(frame).write_bytes(seal_ticket(signer.derive_provisioning_key(owner), serial, {'X'}, kManagementKey));
     run_for(3s);
     agent->handle_unkeyed_frame(now, frame);
     run_for(kStep);
@@ -264,6 +268,37 @@ TEST_F(AgentTest, TakesOnlyItsOwnNewerTicketAndOnlyWithoutARoute) {
   EXPECT_EQ(mesh_key, 'B');
 }
 
+TEST_F(AgentTest, TakesNewGatewayKeysOnlyFromTheWorkstationAndEvenWithARoute) {
+  apply_files(5, {"current", "B"});
+  const Key new_key{9};
+  const auto send_ticket = [&](const Key& sealing_key, std::uint64_t serial, std::uint8_t key, const Key& management) {
+    Bytes frame{kUnkeyedFrameMarker, 1};
+    ByteWriter(frame).write_bytes(
+        seal_ticket(sealing_key, serial, {key}, management, management == kManagementKey ? 0 : 1));
+    agent->handle_unkeyed_frame(now, frame);
+    run_for(kStep);
+    return std::pair(mesh_key, management_key);
+  };
+  // The keys that a stolen gateway has.
+  for (const Key& stolen_key : {kManagementKey, Key{'B'}, signer.get_public_key()})
+    EXPECT_EQ(send_ticket(stolen_key, 7, 'X', Key{8}), std::pair('B', kManagementKey));
+  const Key key = signer.derive_provisioning_key(kNode);
+  EXPECT_EQ(send_ticket(key, 7, 'C', new_key), std::pair('C', new_key));
+  // The ticket of the stolen bundle.
+  is_routed = false;
+  run_for(3s);
+  EXPECT_EQ(send_ticket(key, 6, 'B', kManagementKey), std::pair('C', new_key));
+}
+
+TEST_F(AgentTest, InstalledFilesRefuseATicketFromBeforeTheirKeys) {
+  key_epoch = 1;
+  is_routed = false;
+  boot_node();
+  offer_ticket(kNode, 6, 'X');
+  run_for(5s);
+  EXPECT_EQ(mesh_key, 'A');
+}
+
 TEST_F(AgentTest, PassesOnTheTicketsOfFilesThatItCannotStore) {
   // The neighbor's radio, on which the node answers.
   struct NeighborRadio final : Radio {
@@ -272,17 +307,17 @@ TEST_F(AgentTest, PassesOnTheTicketsOfFilesThatItCannotStore) {
     NodeAgent* agent = nullptr;
     TicketClient* client = nullptr;
   } radio;
-  const Key neighbor_key = derive_management_key(kSecret, kNeighbor);
+  const Key neighbor_key = signer.derive_provisioning_key(kNeighbor);
   TicketClient client(kNeighbor, neighbor_key, now);
   radio.agent = &*agent;
   radio.client = &client;
   agent->set_radio(radio);
   disk.set_full(true);
   const SyncRequest request{.files = sign_files(5, {"reload", "B"}),
-                            .tickets = {{kNeighbor, seal_ticket(neighbor_key, 5, {'B'})}}};
+                            .tickets = {{kNeighbor, seal_ticket(neighbor_key, 5, {'B'}, {})}}};
   ASSERT_THAT(call_node(request).files.refusal, HasSubstr("cannot write"));
   client.poll(now + 1s, false, radio);
-  EXPECT_EQ(client.take_new_keys().value_or(MeshKeys{}).key, Key{'B'});
+  EXPECT_EQ(client.take_new_keys().value_or(NodeKeys{}).mesh.key, Key{'B'});
 }
 
 TEST_F(AgentTest, ConfirmsAReleaseOnlyAfterItsSoak) {

@@ -32,17 +32,15 @@ TEST(FleetTest, ARotationLosesNoVideo) {
   EXPECT_GT(run.get_figure("/viewable_ratio_min"), 0.999);
 }
 
-// Each hop rejoins after the one before it, which can exceed the 5 s of promise 5 (known issue 415).
+// ScenarioRun checks that the video is back within the 5 s of promise 5.
 TEST(FleetTest, EveryNodeBehindADarkRelayCatchesUpAfterARotation) {
-  const TemporaryDirectory directory;
-  const std::string events = make_event("kill", "relay:5", 1, "duration_s = 60") + make_operation("rotate_mesh_key", 3);
-  const auto report =
-      run_simulation(parse_scenario(std::string(kChain) + kManagement + events, "scenario.toml", {"duration_s=90"}),
-                     {directory.get_path(), 1});
-  EXPECT_EQ(report["management"]["unreached_node_count"], 0);
-  EXPECT_EQ(report["management"]["reverted_node_count"], 0);
-  EXPECT_LT(report["longest_freeze_ms"], 20'000);
-  EXPECT_EQ(report["saved_ratio"], 1);
+  for (const char* dark_relay : {"relay:0", "relay:5", "relay:10"}) {
+    const ScenarioRun run = run_fleet(
+        kChain, 90, make_event("kill", dark_relay, 1, "duration_s = 60") + make_operation("rotate_mesh_key", 3));
+    EXPECT_EQ(run.get_figure("/management/unreached_node_count"), 0);
+    EXPECT_EQ(run.get_figure("/management/reverted_node_count"), 0);
+    EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+  }
 }
 
 TEST(FleetTest, ABrokenReleaseStopsAtItsCanaryAndAGoodOneFollows) {
@@ -55,6 +53,14 @@ TEST(FleetTest, ABrokenReleaseStopsAtItsCanaryAndAGoodOneFollows) {
   EXPECT_THAT(run.get_figure("/management/operations/1/max_received_ratio"),
               testing::AllOf(testing::Ge(1), testing::Le(1.3)));
   EXPECT_GT(run.get_figure("/viewable_ratio"), 0.97);
+}
+
+TEST(FleetTest, TheCheckReportsACameraThatARolloutCutsOff) {
+  const TemporaryDirectory directory;
+  const std::string events = make_operation("roll_out", 1, "size_mib = 0.1\nis_broken = true");
+  run_simulation(parse_scenario(std::string(kChain) + kManagement + events, "scenario.toml", {"duration_s=35"}),
+                 {directory.get_path(), 1});
+  EXPECT_THAT(format_check_result(check_history(directory.get_path())), testing::HasSubstr("1 slow_reroute"));
 }
 
 TEST(FleetTest, AReleaseCrossesTwelveLossyHopsDespitePowerLosses) {

@@ -9,6 +9,7 @@
 #include "gateway/http/credentials.h"
 #include "management/channel_packets.h"
 #include "planning/certificate.h"
+#include "planning/gateway_files.h"
 #include "planning/plan_fixture.h"
 #include "support/known_bug.h"
 
@@ -28,6 +29,12 @@ const std::string kSites = kHeader + kFirstCamera + kOtherSites;
 const std::string kSettings = "video.source = 'rtsp://192.0.2.1/stream'\n";
 
 auto throws_config_error(const std::string& text) { return testing::ThrowsMessage<ConfigError>(HasSubstr(text)); }
+
+FleetBundle load_bundle(const std::filesystem::path& output_directory) {
+  DesiredState state;
+  EXPECT_THAT(load_desired_state(output_directory / "nodes/gateway-0", state), testing::IsEmpty());
+  return *state.bundle;
+}
 
 class ProvisionTest : public PlanFixture {
  protected:
@@ -195,9 +202,10 @@ TEST_F(ProvisionTest, ARowThatReturnsGetsAManagementKeyThatTheRemovedNodeLacks) 
   const Key key = derive_management_key(*gateway.management_secret, stolen.id, gateway.key_generations.at(stolen.id));
   EXPECT_EQ(load_node("camera-0").management_key, key);
   EXPECT_NE(stolen.management_key, key);
-  const FleetBundle bundle = *load_desired_state(output_directory / "nodes/gateway-0").bundle;
+  const FleetBundle bundle = load_bundle(output_directory);
   EXPECT_EQ(std::ranges::find(bundle.nodes, stolen.id, &BundleNode::id)->ticket,
-            seal_ticket(key, bundle.serial, gateway.mesh.mesh_key));
+            seal_ticket(*load_node("camera-0").provisioning_key, bundle.serial, gateway.mesh.mesh_key, key));
+  EXPECT_NE(stolen.provisioning_key, load_node("camera-0").provisioning_key);
 }
 
 TEST_F(ProvisionTest, NoNodeHasTheSigningKeyAndARestoreKeepsIt) {
@@ -207,12 +215,62 @@ TEST_F(ProvisionTest, NoNodeHasTheSigningKeyAndARestoreKeepsIt) {
   provision_sites(kSites + "r2,relay,0,0.01\n");
   for (const auto& [path, text] : read_files())
     EXPECT_EQ(text.find(format_key(key)) != std::string::npos, path == output_directory / "registry.toml") << path;
-  const std::uint64_t serial = load_desired_state(output_directory / "nodes/gateway-0").bundle->serial;
+  const std::uint64_t serial = load_bundle(output_directory).serial;
   restore_backup(backup, "gateway-0");
   provision_sites(kSites + "r2,relay,0,0.01\nr3,relay,0,0.03\n");
-  const FleetBundle bundle = *load_desired_state(output_directory / "nodes/gateway-0").bundle;
+  const FleetBundle bundle = load_bundle(output_directory);
   EXPECT_GT(bundle.serial, serial);
   EXPECT_TRUE(is_signed_by(Signer(key).get_public_key(), SignaturePurpose::kNodeFiles, bundle.nodes.front().files));
+}
+
+TEST_F(ProvisionTest, NewGatewayKeysReplaceAllThatAGatewayHasAndNoneThatOpensTheNewFiles) {
+  provision_sites(kSites);
+  const NodeConfig old_camera = load_node("camera-0");
+  std::string stolen_bytes;
+  for (const auto& entry : std::filesystem::directory_iterator(output_directory / "nodes/gateway-0"))
+    stolen_bytes += view_text(read_binary_file(entry.path()).view());
+  const auto is_stolen = [&](const Key& key) {
+    return stolen_bytes.find(format_key(key)) != std::string::npos ||
+           stolen_bytes.find(view_text(key)) != std::string::npos;
+  };
+  ASSERT_TRUE(is_stolen(old_camera.camera_key));
+  provision_sites(kSites, {.replaces_all_keys = true, .is_applied_over_mesh = true, .keeps_signing_key = true});
+  const NodeConfig camera = load_node("camera-0");
+  const NodeConfig gateway = load_node("gateway-0");
+  for (const Key& key : {camera.camera_key, camera.mesh.mesh_key, camera.provisioning_key.value(),
+                         gateway.management_secret.value(), gateway.wired.key}) {
+    EXPECT_FALSE(is_stolen(key));
+  }
+  EXPECT_NE(camera.management_key, old_camera.management_key);
+  EXPECT_GT(camera.key_epoch, old_camera.key_epoch);
+  const FleetBundle bundle = load_bundle(output_directory);
+  const SignedBytes& files = std::ranges::find(bundle.nodes, camera.id, &BundleNode::id)->files;
+  EXPECT_TRUE(is_signed_by(*old_camera.signing_public_key, SignaturePurpose::kNodeFiles, files));
+  EXPECT_EQ(open_desired_files(*old_camera.provisioning_key, files.content).value().text.keys,
+            read_file("nodes/camera-0/keys.toml"));
+  EXPECT_FALSE(open_desired_files(*old_camera.management_key, files.content));
+  EXPECT_EQ(view_text(files.content).find(format_key(camera.camera_key)), std::string_view::npos);
+}
+
+TEST_F(ProvisionTest, RefusesANewRadioAddressThroughTheMeshAndChangesNothing) {
+  const auto make_sites = [](const std::string& address) {
+    return "id,role,lat,lon,address\ng,gateway,0,0,10.0.0.1\nc,camera,0,0.02,10.0.0.9\nr,relay,0,0.01," + address +
+           "\n";
+  };
+  const RegistryChanges over_mesh{.is_applied_over_mesh = true};
+  provision_sites(make_sites("10.0.0.2"));
+  std::filesystem::remove_all(output_directory / "pending");
+  const auto files = read_files();
+  for (const char* address : {"10.0.0.3", "10.0.0.2:7500"}) {
+    EXPECT_THAT([&] { provision_sites(make_sites(address), over_mesh); },
+                throws_config_error("r (was 10.0.0.2:7400). Pass --ssh"));
+    EXPECT_EQ(read_files(), files);
+  }
+  // Also once the move is pending, until the row has the old address again.
+  confirms_actions = false;
+  provision_sites(make_sites("10.0.0.3"), {.is_applied_over_mesh = true, .ssh_labels = {"r"}});
+  EXPECT_THROW(provision_sites(make_sites("10.0.0.3"), over_mesh), ConfigError);
+  EXPECT_NO_THROW(provision_sites(make_sites("10.0.0.2"), over_mesh));
 }
 
 // Both keys are in one file, and gateways send the new camera key to whoever has the management key.

@@ -37,16 +37,12 @@ HttpConfig make_http_config(const NodeProcess& process) {
   return config;
 }
 
-std::optional<DesiredState> read_desired_state(const NodeProcess& process) try {
-  DesiredState state = load_desired_state(process.get_config_path().parent_path());
-  if (state.bundle) {
-    process.log_message(fmt::format("the nodes' desired state has the files {} and the release {}",
-                                    state.bundle->serial, state.release ? state.release->manifest.serial : 0));
-  }
-  return state;
-} catch (const ConfigError& error) {
-  process.log_message(fmt::format("kept the nodes' previous desired state: {}", error.what()));
-  return std::nullopt;
+void read_desired_state(const NodeProcess& process, DesiredState& state) {
+  for (const std::string& error : load_desired_state(process.get_config_path().parent_path(), state))
+    process.log_message("kept a part of the nodes' previous desired state: " + error);
+  if (!state.bundle) return;
+  process.log_message(fmt::format("the nodes' desired state has the files {} and the release {}", state.bundle->serial,
+                                  state.release ? state.release->manifest.serial : 0));
 }
 
 void run_gateway(NodeProcess& process) {
@@ -80,14 +76,14 @@ void run_gateway(NodeProcess& process) {
                    .has_radio = config.has_radio(),
                    .management_secret = config.management_secret},
                   make_receiver);
-  // The files are large, and video must not depend on them.
+  // The files are large, and video must not depend on them. Only that thread uses `loaded_state`.
+  DesiredState loaded_state;
   boost::asio::thread_pool loader_thread(1);
   const auto reload_desired_state = [&] {
     boost::asio::post(loader_thread, [&] {
-      const std::optional<DesiredState> state = read_desired_state(process);
-      if (!state) return;
-      boost::asio::post(runtime.get_loop().get_io_context(), [&, state] {
-        gateway.set_desired_state(runtime.get_loop().get_now(), *state);
+      read_desired_state(process, loaded_state);
+      boost::asio::post(runtime.get_loop().get_io_context(), [&, state = loaded_state] {
+        gateway.set_desired_state(runtime.get_loop().get_now(), state);
         runtime.get_loop().request_poll();
       });
     });

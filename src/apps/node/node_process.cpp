@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "apps/node/release_process.h"
+#include "config/desired_state_files.h"
 #include "mesh/switches.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/program.h"
@@ -82,7 +83,9 @@ NodeProcess::NodeProcess(std::filesystem::path config_path, const NodeConfigText
   if (!testbed_slot) {
     platform_ = std::make_unique<Platform>();
     recent_log_ = std::make_unique<RecentLog>(platform_->get_clock().get_now());
-    if (config_.management_key && config_.signing_public_key && !config_.data_directory.empty()) start_agent(text);
+    if (config_.management_key && config_.signing_public_key && config_.provisioning_key &&
+        !config_.data_directory.empty())
+      start_agent(text);
   }
   if (!config_.data_directory.empty() && config_.id.role != Role::kRelay)
     file_system_ = make_posix_file_system(config_.data_directory);
@@ -126,7 +129,7 @@ void NodeProcess::start_agent(const NodeConfigText& installed_text) {
   agent_.emplace(AgentConfig{.id = config_.id,
                              .boot_id = platform_->get_boot_id(),
                              .boot_time = platform_->get_clock().get_now(),
-                             .management_key = *config_.management_key,
+                             .provisioning_key = *config_.provisioning_key,
                              .signing_public_key = *config_.signing_public_key,
                              .installed_files = installed_text,
                              .target = get_own_target(role),
@@ -140,13 +143,15 @@ void NodeProcess::start_agent(const NodeConfigText& installed_text) {
 
 OperationResponse NodeProcess::sync_state(MonotonicTime now, const SyncRequest& request) {
   if (agent_) return agent_->sync_state(now, request);
-  return OperationError{"the node needs a signing_public_key and a usable data_directory; install its files over SSH"};
+  return OperationError{
+      "the node needs a signing_public_key, a provisioning_key and a usable data_directory; install its files over "
+      "SSH"};
 }
 
-MeshKeys NodeProcess::check_files(const NodeConfigText& text) const {
+LinkSettings NodeProcess::check_files(const NodeConfigText& text) const {
   const NodeConfig config = parse_node_config(text, config_path_);
   invocation_.check_config(config);
-  return config.mesh.get_keys();
+  return read_link_settings(config);
 }
 
 void NodeProcess::reload_files(const NodeConfigText& text) {
@@ -161,13 +166,14 @@ void NodeProcess::add_neighbor(const Introduction& introduction) {
   constexpr std::size_t kMaxIntroducedCount = 16;
   const std::optional<SocketAddress> address = SocketAddress::parse(introduction.address);
   if (!address || address->get_family() != config_.radio.listen_address.get_family()) return;
-  const bool is_listed = std::ranges::binary_search(transport_->get_neighbors(), introduction.holder) &&
-                         !introduced_neighbors_.contains(introduction.holder);
-  if (is_listed) return;
+  AddressBook neighbors = parse_node_config(agent_->get_files(), config_path_).radio.neighbors;
+  // A listed neighbor may have a new address.
+  const auto listed = neighbors.find(introduction.holder);
+  if (listed != neighbors.end() && listed->second == *address && !introduced_neighbors_.contains(introduction.holder))
+    return;
   if (introduced_neighbors_.size() == kMaxIntroducedCount) introduced_neighbors_.clear();
   introduced_neighbors_[introduction.holder] = *address;
-  AddressBook neighbors = parse_node_config(agent_->get_files(), config_path_).radio.neighbors;
-  neighbors.insert(introduced_neighbors_.begin(), introduced_neighbors_.end());
+  for (const auto& [id, introduced_address] : introduced_neighbors_) neighbors[id] = introduced_address;
   transport_->set_neighbors(neighbors);
 }
 

@@ -60,11 +60,12 @@ class NodeProcess final : private ManagedNode, private FilesHost {
   std::optional<OperationError> request_restart(const RestartRequest& request) override;
   OperationResponse sync_state(MonotonicTime now, const SyncRequest& request) override;
   [[nodiscard]] IpCamera* find_ip_camera() const override { return ip_camera_.get(); }
-  [[nodiscard]] MeshKeys check_files(const NodeConfigText& text) const override;
+  [[nodiscard]] LinkSettings check_files(const NodeConfigText& text) const override;
   [[nodiscard]] bool needs_restart(const NodeConfigText& running, const NodeConfigText& text) const override {
     return !list_unreloadable_keys(running, text).empty();
   }
   void reload_files(const NodeConfigText& text) override;
+  void replace_management_key(const Key& key) override { channel_server_->set_key(key); }
   void add_neighbor(const Introduction& introduction) override;
   // May replace the process by a release. Selects config_.
   void start_agent(const NodeConfigText& installed_text);

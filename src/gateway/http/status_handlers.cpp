@@ -198,6 +198,7 @@ Task<> handle_list_sites(Exchange& exchange) {
 Task<> handle_status(Exchange& exchange) {
   const auto health = co_await exchange.server.call_gateway(std::mem_fn(&Gateway::get_health));
   const Json body{{"time", format_utc(exchange.server.get_utc())},
+                  {"node", to_string(health.self.node)},
                   {"ready", health.is_ready},
                   {"radio_working", health.is_radio_working},
                   {"isolated", health.is_isolated},

@@ -32,11 +32,7 @@ void FaultInjector::run_until(Duration end_time) {
 
 void FaultInjector::run_fleet_tick() {
   fleet_tick_time_ += SimulatedFleet::kTickInterval;
-  const std::vector<NodeId> previous_nodes = fleet_->list_unavailable_nodes();
-  if (!fleet_->run_tick(cluster_, writer_)) return;
-  schedule_.set_lost(previous_nodes, false);
-  schedule_.set_lost(fleet_->list_unavailable_nodes(), true);
-  recorder_.record_reachability(cluster_.get_time());
+  fleet_->run_tick(cluster_, writer_);
 }
 
 void FaultInjector::apply_due_events() {

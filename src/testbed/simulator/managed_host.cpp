@@ -1,6 +1,6 @@
 #include "testbed/simulator/managed_host.h"
 
-#include "config/node_config.h"
+#include "config/desired_state_files.h"
 #include "management/launcher.h"
 
 namespace ridgeline {
@@ -17,7 +17,7 @@ ManagedHost::ManagedHost(NodeContext context, const NodeConfigText& installed_fi
   AgentConfig config{.id = context.id,
                      .boot_id = context.boot_id,
                      .boot_time = context.boot_time,
-                     .management_key = *installed.management_key,
+                     .provisioning_key = *installed.provisioning_key,
                      .signing_public_key = *installed.signing_public_key,
                      .installed_files = installed_files,
                      .target = {context.id.role},
@@ -38,7 +38,9 @@ ManagedHost::ManagedHost(NodeContext context, const NodeConfigText& installed_fi
   node_ = make_node(context, mesh);
 }
 
-MeshKeys ManagedHost::check_files(const NodeConfigText& text) const { return parse_files(text).mesh.get_keys(); }
+LinkSettings ManagedHost::check_files(const NodeConfigText& text) const {
+  return read_link_settings(parse_files(text));
+}
 
 bool ManagedHost::needs_restart(const NodeConfigText& running, const NodeConfigText& text) const {
   return !list_unreloadable_keys(running, text).empty();

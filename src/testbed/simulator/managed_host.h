@@ -20,7 +20,6 @@ class ManagedHost final : public Node, private FilesHost, private ManagedNode, p
   // As of the last poll.
   [[nodiscard]] NodeStatus get_status() const { return agent_->get_status(poll_time_); }
   [[nodiscard]] bool is_restart_due() const { return agent_->is_restart_due(); }
-  [[nodiscard]] bool is_broken() const { return is_broken_; }
 
   void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
     if (!is_broken_) node_->handle_frame(now, arrival_time, frame);
@@ -30,8 +29,9 @@ class ManagedHost final : public Node, private FilesHost, private ManagedNode, p
   void visit_metrics(const MetricVisitor& visitor) const override;
 
  private:
-  [[nodiscard]] MeshKeys check_files(const NodeConfigText& text) const override;
+  [[nodiscard]] LinkSettings check_files(const NodeConfigText& text) const override;
   [[nodiscard]] bool needs_restart(const NodeConfigText& running, const NodeConfigText& text) const override;
+  void replace_management_key(const Key& key) override { channel_server_->set_key(key); }
   // The emulator decides who is a neighbor.
   void reload_files(const NodeConfigText& /*text*/) override {}
 

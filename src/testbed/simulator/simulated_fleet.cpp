@@ -51,7 +51,7 @@ SimulatedFleet::SimulatedFleet(const Scenario& scenario, const Topology& topolog
     : scenario_(scenario),
       topology_(topology),
       random_(derive_seed(scenario.seed, SeedStream::kKeys)),
-      keys_{Signer(draw_bytes<Key>(random_)), draw_bytes<Key>(random_), derive_mesh_key(scenario)},
+      keys_{Signer(draw_bytes<Key>(random_)), draw_bytes<Key>(random_), {derive_mesh_key(scenario)}},
       return_times_(topology.relay_count + topology.camera_count) {
   for (std::size_t index = 0; index < return_times_.size(); ++index)
     installed_files_.push_back(make_files(topology.sites[index].id));
@@ -60,8 +60,8 @@ SimulatedFleet::SimulatedFleet(const Scenario& scenario, const Topology& topolog
 NodeConfigText SimulatedFleet::make_files(NodeId id) const {
   if (id.role == Role::kGateway) return {};
   NodeConfig config{.id = id, .mesh = make_mesh_config(scenario_, topology_, id)};
-  config.mesh.mesh_key = keys_.mesh_key;
-  config.mesh.accepted_mesh_key = next_mesh_key_ ? next_mesh_key_ : previous_mesh_key_;
+  config.mesh.mesh_key = keys_.mesh_keys.key;
+  config.mesh.accepted_mesh_key = keys_.mesh_keys.accepted_key;
   // The setting of apply_settings is one that needs a restart.
   if (settings_version_ > 0)
     config.mesh.max_rate = {config.mesh.max_rate.value_or(kHarmlessRateLimit).bits_per_second + settings_version_};
@@ -70,6 +70,7 @@ NodeConfigText SimulatedFleet::make_files(NodeId id) const {
     config.radio.neighbors[topology_.sites[neighbor].id] = make_address(neighbor);
   config.management_key = derive_management_key(keys_.management_secret, id);
   config.signing_public_key = keys_.signer.get_public_key();
+  config.provisioning_key = keys_.signer.derive_provisioning_key(id);
   config.data_directory = "/var/lib/ridgeline/" + to_string(id);
   config.video.source = kSyntheticSourceName;
   return format_node_config(config);
@@ -78,8 +79,8 @@ NodeConfigText SimulatedFleet::make_files(NodeId id) const {
 void SimulatedFleet::manage_hosts(std::vector<Cluster::HostSpec>& hosts) {
   const auto make_gateway = [this](SimulatedHost& host, const NodeContext& context) -> std::unique_ptr<Node> {
     GatewayConfig config = make_simulated_gateway_config(scenario_, topology_, host, context.id);
-    config.mesh.mesh_key = keys_.mesh_key;
-    config.mesh.accepted_mesh_key = next_mesh_key_ ? next_mesh_key_ : previous_mesh_key_;
+    config.mesh.mesh_key = keys_.mesh_keys.key;
+    config.mesh.accepted_mesh_key = keys_.mesh_keys.accepted_key;
     config.management_secret = keys_.management_secret;
     auto gateway = std::make_unique<Gateway>(context, config);
     gateway->set_desired_state(context.boot_time, state_);
@@ -102,7 +103,7 @@ void SimulatedFleet::manage_hosts(std::vector<Cluster::HostSpec>& hosts) {
 void SimulatedFleet::publish_state(Cluster& cluster) const {
   for (NodeId id{Role::kGateway, 0}; id.index < topology_.gateway_count; ++id.index) {
     cluster.get_host(id).call_node(cluster.get_time(), [&](Node& node, MonotonicTime now) {
-      node.set_mesh_keys({keys_.mesh_key, next_mesh_key_ ? next_mesh_key_ : previous_mesh_key_});
+      node.set_mesh_keys(keys_.mesh_keys);
       dynamic_cast<Gateway&>(node).set_desired_state(now, state_);
     });
   }
@@ -117,6 +118,7 @@ void SimulatedFleet::publish_bundle(Cluster& cluster) {
     bundle.nodes.back().neighbors = site.neighbors;
     bundle.nodes.back().address = to_string(make_address(topology_.get_site_index(site.id)));
   }
+  bundle.gateway_ticket = seal_gateway_ticket(keys_.management_secret, {bundle.serial, keys_.mesh_keys});
   state_.bundle = std::make_shared<const FleetBundle>(std::move(bundle));
   publish_state(cluster);
 }
@@ -176,7 +178,8 @@ void SimulatedFleet::take_files_step(Cluster& cluster, const std::optional<Fleet
   if (operation->event->action == Action::kApplySettings) {
     ++settings_version_;
   } else {
-    advance_mesh_key_rotation(keys_.mesh_key, next_mesh_key_, previous_mesh_key_, draw_bytes<Key>(random_));
+    advance_mesh_key_rotation(keys_.mesh_keys.key, next_mesh_key_, previous_mesh_key_, draw_bytes<Key>(random_));
+    keys_.mesh_keys.accepted_key = next_mesh_key_ ? next_mesh_key_ : previous_mesh_key_;
   }
   publish_bundle(cluster);
   if (--operation->remaining_step_count == 0) operation->serial = state_.bundle->serial;
@@ -198,9 +201,8 @@ void SimulatedFleet::time_operation(Cluster& cluster, Operation& operation) cons
   }
 }
 
-bool SimulatedFleet::run_tick(Cluster& cluster, HistoryWriter& writer) {
+void SimulatedFleet::run_tick(Cluster& cluster, HistoryWriter& writer) {
   const Duration now = cluster.get_time();
-  std::vector<NodeId> unavailable_nodes;
   for (std::size_t index = 0; index < return_times_.size(); ++index) {
     const NodeId id = topology_.sites[index].id;
     SimulatedHost& host = cluster.get_host(id);
@@ -217,7 +219,6 @@ bool SimulatedFleet::run_tick(Cluster& cluster, HistoryWriter& writer) {
       host.restart_node(now, kRestartDuration);
       managed = nullptr;
     }
-    if (managed == nullptr ? restarting_nodes_.contains(id) : managed->is_broken()) unavailable_nodes.push_back(id);
     const NodeStatus status = managed != nullptr ? managed->get_status() : NodeStatus{};
     if (status.files.reverted_serial != 0 || status.release.reverted_serial != 0) reverted_nodes_.insert(id);
   }
@@ -232,7 +233,6 @@ bool SimulatedFleet::run_tick(Cluster& cluster, HistoryWriter& writer) {
     time_operation(cluster, operation);
   }
   take_files_step(cluster, progress);
-  return std::exchange(unavailable_nodes_, unavailable_nodes) != unavailable_nodes;
 }
 
 nlohmann::ordered_json SimulatedFleet::make_report(Cluster& cluster) const {

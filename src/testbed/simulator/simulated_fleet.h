@@ -25,10 +25,9 @@ class SimulatedFleet {
   void manage_hosts(std::vector<Cluster::HostSpec>& hosts);
   // Ignores an event that is not a management event.
   void start_operation(Cluster& cluster, const Event& event);
-  // Call every kTickInterval. Records the cameras' restarts, and returns true if list_unavailable_nodes() has changed.
-  bool run_tick(Cluster& cluster, HistoryWriter& writer);
-  // Those that are restarting, or run a broken release.
-  [[nodiscard]] const std::vector<NodeId>& list_unavailable_nodes() const { return unavailable_nodes_; }
+  // Call every kTickInterval. Records the cameras' restarts. The product chooses what restarts, so neither that nor a
+  // broken release makes a camera count as unreachable.
+  void run_tick(Cluster& cluster, HistoryWriter& writer);
   // The report's `management`.
   [[nodiscard]] nlohmann::ordered_json make_report(Cluster& cluster) const;
 
@@ -74,7 +73,6 @@ class SimulatedFleet {
   std::vector<Duration> return_times_;
   std::set<NodeId> restarting_nodes_;
   std::set<NodeId> reverted_nodes_;
-  std::vector<NodeId> unavailable_nodes_;
   std::set<std::uint64_t> broken_serials_;
   std::deque<Operation> operations_;
 };

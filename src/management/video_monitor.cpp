@@ -1,0 +1,65 @@
+#include "management/video_monitor.h"
+
+#include <algorithm>
+
+namespace ridgeline {
+namespace {
+
+// Only a camera's status gives these causes, so its route works.
+bool is_source_failure(std::optional<GapCause> cause) {
+  return cause == GapCause::kCameraSilent || cause == GapCause::kSourceDamaged || cause > GapCause::kWaitingForKeyframe;
+}
+
+}  // namespace
+
+void VideoMonitor::Proof::add_sample(MonotonicTime now, bool has_video) {
+  start_time = has_video ? std::min(start_time, now) : kNever;
+  if (start_time <= now - kProofDuration) end_time = now;
+}
+
+void VideoMonitor::add_samples(MonotonicTime now, std::vector<CameraObservation> observations) {
+  const bool was_interrupted = now - std::exchange(sample_time_, now) >= kProofDuration;
+  cameras_by_node_.reset();
+  for (CameraObservation& observation : observations) {
+    Camera& camera = cameras_[observation.camera];
+    for (const bool needs_main_stream : {false, true}) {
+      const std::optional<GapCause> cause =
+          !observation.stall_cause && needs_main_stream ? observation.reduced_quality_cause : observation.stall_cause;
+      camera.video.at(needs_main_stream ? 1 : 0).add_sample(now, !was_interrupted && !cause);
+      camera.route.at(needs_main_stream ? 1 : 0)
+          .add_sample(now, !was_interrupted && (!cause || is_source_failure(cause)));
+    }
+    camera.observation = std::move(observation);
+  }
+}
+
+std::vector<ExpectedVideo> VideoMonitor::list_proven_video(NodeId node, MonotonicTime time) const {
+  if (!cameras_by_node_) {
+    cameras_by_node_.emplace();
+    for (const auto& [id, camera] : cameras_) {
+      (*cameras_by_node_)[{Role::kCamera, id}].push_back(id);
+      for (const NodeId relay : camera.observation.route) (*cameras_by_node_)[relay].push_back(id);
+    }
+  }
+  std::vector<ExpectedVideo> result;
+  const auto entry = cameras_by_node_->find(node);
+  if (entry == cameras_by_node_->end()) return result;
+  for (const CameraId id : entry->second) {
+    const auto& [any_stream, main_stream] = cameras_.at(id).video;
+    if (any_stream.end_time >= time) result.push_back({id, main_stream.end_time >= time});
+  }
+  return result;
+}
+
+MonotonicTime VideoMonitor::get_proof_time(NodeId node, const ExpectedVideo& video) const {
+  const Camera& camera = find_camera(video.camera);
+  return (node.role == Role::kCamera ? camera.video : camera.route).at(video.needs_main_stream ? 1 : 0).end_time;
+}
+
+const VideoMonitor::Camera& VideoMonitor::find_camera(CameraId camera) const {
+  static const Camera kUnknownCamera;
+  const auto entry = cameras_.find(camera);
+  return entry == cameras_.end() ? kUnknownCamera : entry->second;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <unordered_map>
+
+#include "core/block.h"
+#include "management/trial_baseline.h"
+
+namespace ridgeline {
+
+// As in CameraSnapshot.
+struct CameraObservation {
+  CameraId camera = 0;
+  std::optional<GapCause> stall_cause;
+  std::optional<GapCause> reduced_quality_cause;
+  std::vector<NodeId> route;
+};
+
+// Knows when each camera last had a *proof*: kProofDuration of uninterrupted video. A single picture is none, since a
+// crippled relay passes one now and then.
+class VideoMonitor {
+ public:
+  static constexpr Duration kSampleInterval = 500ms;
+  static constexpr Duration kProofDuration = 3s;
+
+  // Call every kSampleInterval, with every camera.
+  void add_samples(MonotonicTime now, std::vector<CameraObservation> observations);
+
+  // The cameras with a proof since `time` that are `node`, or whose last route crosses it.
+  [[nodiscard]] std::vector<ExpectedVideo> list_proven_video(NodeId node, MonotonicTime time) const;
+  // When the last proof of `video` ended. A relay is not to blame for a camera's source, so for a `node` that is one,
+  // the camera's reports that its source has failed count as video.
+  [[nodiscard]] MonotonicTime get_proof_time(NodeId node, const ExpectedVideo& video) const;
+  [[nodiscard]] const CameraObservation& get_observation(CameraId camera) const {
+    return find_camera(camera).observation;
+  }
+
+ private:
+  struct Proof {
+    MonotonicTime start_time = kNever;
+    MonotonicTime end_time = kDistantPast;
+
+    void add_sample(MonotonicTime now, bool has_video);
+  };
+  struct Camera {
+    CameraObservation observation;
+    // Both are indexed by ExpectedVideo::needs_main_stream.
+    std::array<Proof, 2> video;
+    std::array<Proof, 2> route;
+  };
+
+  [[nodiscard]] const Camera& find_camera(CameraId camera) const;
+
+  std::map<CameraId, Camera> cameras_;
+  MonotonicTime sample_time_ = kDistantPast;
+  // Built on demand, since only a rollout needs it.
+  mutable std::optional<std::unordered_map<NodeId, std::vector<CameraId>>> cameras_by_node_;
+};
+
+}  // namespace ridgeline
