@@ -89,6 +89,13 @@ class ViewerClient::Implementation {
     return next_tick_time_;
   }
 
+  [[nodiscard]] std::optional<GatewayId> find_serving_gateway(CameraId camera) const {
+    const auto entry = subscriptions_.find(camera);
+    if (entry == subscriptions_.end()) return std::nullopt;
+    const std::optional<GatewaySelector::Connection>& connection = entry->second.connection;
+    return connection ? std::optional(connection->id) : std::nullopt;
+  }
+
   void visit_metrics(const MetricVisitor& visitor) const {
     visitor("messages_malformed_total", static_cast<double>(malformed_count_));
     visitor("failovers_total", static_cast<double>(failover_count_));
@@ -329,6 +336,10 @@ RequestId ViewerClient::read_timeline(MonotonicTime now, const ArchiveQuery& que
 std::optional<GatewayId> ViewerClient::get_active_gateway() const {
   const std::optional<NodeId> active = implementation_->selector.get_active();
   return active ? std::optional(active->index) : std::nullopt;
+}
+
+std::optional<GatewayId> ViewerClient::find_serving_gateway(CameraId camera) const {
+  return implementation_->find_serving_gateway(camera);
 }
 
 void ViewerClient::handle_connected(MonotonicTime now, NodeId peer) {

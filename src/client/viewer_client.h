@@ -73,6 +73,8 @@ class ViewerClient final : public Node {
 
   // Empty while no gateway answers.
   [[nodiscard]] std::optional<GatewayId> get_active_gateway() const;
+  // The ID of the gateway at which `camera` was last subscribed.
+  [[nodiscard]] std::optional<GatewayId> find_serving_gateway(CameraId camera) const;
 
   void handle_connected(MonotonicTime now, NodeId peer) override;
   void handle_disconnected(MonotonicTime now, NodeId peer) override;

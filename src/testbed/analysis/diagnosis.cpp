@@ -10,25 +10,18 @@ constexpr std::size_t kWorstCameraCount = 10;
 using ReasonCounts = std::map<std::string, std::uint64_t>;
 
 // Returns why `block` was not on time. `next_decode_time` is when the first of the later blocks was decoded.
-const char* classify_loss(const BlockHistory& block, Outcome outcome, Time next_decode_time) {
+std::string_view classify_loss(const BlockHistory& block, Outcome outcome, Time next_decode_time) {
   if (!block.has_epoch) return "no_epoch";
   if (block.is_shed) return "shed";
   if (block.decoded.empty()) return "never_decoded";
   if (block.decoded.front().time - block.capture.time > kDeliveryLimit) return "late";
   if (!outcome.is_delivered && next_decode_time <= block.decoded.front().time) return "overtaken";
-  return "lost_after_decoding";
+  return kLostAfterDecoding;
 }
 
 void count_losses(const History& history, const CameraFigures& figures, ReasonCounts& counts) {
-  const std::vector<BlockHistory>& blocks = history.cameras.at(figures.camera).main.captured;
-  Time next_decode_time = kEndOfTime;
-  for (std::size_t index = blocks.size(); index-- > 0;) {
-    const BlockHistory& block = blocks[index];
-    if (history.is_measured(block) && !figures.reception.outcomes[index].is_on_time) {
-      ++counts[classify_loss(block, figures.reception.outcomes[index], next_decode_time)];
-    }
-    if (!block.decoded.empty()) next_decode_time = std::min(next_decode_time, block.decoded.front().time);
-  }
+  visit_undelivered_blocks(history, figures,
+                           [&](const BlockHistory&, std::string_view reason) { ++counts[std::string(reason)]; });
 }
 
 Json describe_camera(const History& history, const CameraFigures& figures) {
@@ -94,6 +87,18 @@ std::optional<Duration> measure_save_latency(const BlockHistory& block) {
 }
 
 }  // namespace
+
+void visit_undelivered_blocks(const History& history, const CameraFigures& figures,
+                              const std::function<void(const BlockHistory&, std::string_view reason)>& visit) {
+  const std::vector<BlockHistory>& blocks = history.cameras.at(figures.camera).main.captured;
+  Time next_decode_time = kEndOfTime;
+  for (std::size_t index = blocks.size(); index-- > 0;) {
+    const BlockHistory& block = blocks[index];
+    if (history.is_measured(block) && !figures.reception.outcomes[index].is_on_time)
+      visit(block, classify_loss(block, figures.reception.outcomes[index], next_decode_time));
+    if (!block.decoded.empty()) next_decode_time = std::min(next_decode_time, block.decoded.front().time);
+  }
+}
 
 ReasonCounts count_undelivered_blocks(const History& history, const CameraFigures& figures) {
   ReasonCounts counts;

@@ -1,6 +1,7 @@
 // The report's figures that come from the history. An undefined figure is NaN, which JSON renders as null.
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "testbed/analysis/delivery.h"
@@ -79,7 +80,11 @@ std::vector<double> collect_latencies_ms(const History& history);
 std::vector<double> collect_first_picture_times_ms(const History& history);
 std::vector<double> collect_symbol_losses(const History& history);
 
-// The measured blocks that were not on time, by reason.
+inline constexpr std::string_view kLostAfterDecoding = "lost_after_decoding";
+// Calls `visit` with each measured block that was not on time, and the reason.
+void visit_undelivered_blocks(const History& history, const CameraFigures& figures,
+                              const std::function<void(const BlockHistory&, std::string_view reason)>& visit);
+// The same blocks, by reason.
 std::map<std::string, std::uint64_t> count_undelivered_blocks(const History& history, const CameraFigures& figures);
 // Returns the report's `diagnosis`.
 Json diagnose_run(const History& history, std::span<const RecordingFigures> recordings);

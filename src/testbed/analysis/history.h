@@ -126,6 +126,9 @@ struct ViewerEvent {
   // What the application was told: the block's age at `time`, and its capture time since 1970.
   std::optional<Duration> age;
   std::optional<Duration> date;
+  // Of a missing range or a stall notice: its cause, and the gateway that served the subscription.
+  std::string cause;
+  std::optional<std::uint32_t> gateway;
 
   [[nodiscard]] bool is_live() const { return kind == Kind::kEarlyFrames || kind == Kind::kDelivered; }
 };

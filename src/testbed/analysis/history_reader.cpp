@@ -158,9 +158,13 @@ std::optional<ViewerEvent> parse_viewer_event(std::string_view event, const Fiel
   if (event == "subscribed") return ViewerEvent{Kind::kSubscribed, time};
   if (event == "unsubscribed") return ViewerEvent{Kind::kUnsubscribed, time};
   if (event != "missing") return std::nullopt;
-  const auto first_block = fields.get<BlockNumber>("first_block");
-  if (fields.is_null("last_block")) return ViewerEvent{Kind::kStallNotice, time, first_block};
-  return ViewerEvent{Kind::kMissingRange, time, first_block, fields.get<BlockNumber>("last_block")};
+  const bool is_stall = fields.is_null("last_block");
+  return ViewerEvent{.kind = is_stall ? Kind::kStallNotice : Kind::kMissingRange,
+                     .time = time,
+                     .block = fields.get<BlockNumber>("first_block"),
+                     .last_block = is_stall ? 0 : fields.get<BlockNumber>("last_block"),
+                     .cause = std::string(fields.find<std::string_view>("cause").value_or("")),
+                     .gateway = fields.find<std::uint32_t>("gateway")};
 }
 
 std::vector<Period> find_unreachable_periods(std::vector<ReachabilityChange> changes) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <numeric>
+#include <string>
 #include <vector>
 
 #include "core/ids.h"
@@ -64,6 +66,8 @@ struct NodeUsage {
   double wired_sent_bytes = 0;
   // Indexed by RadioIndex.
   std::vector<RadioAirtime> radios;
+  // Of a gateway only.
+  std::map<std::string, double> counters;
 
   // `earlier` has as many radios.
   void subtract_usage(const NodeUsage& earlier) {
@@ -71,6 +75,7 @@ struct NodeUsage {
     run_queue_seconds -= earlier.run_queue_seconds;
     disk_wait_seconds -= earlier.disk_wait_seconds;
     wired_sent_bytes -= earlier.wired_sent_bytes;
+    for (const auto& [name, value] : earlier.counters) counters[name] -= value;
     for (std::size_t index = 0; index < radios.size(); ++index) radios[index].add_times(earlier.radios[index], -1);
   }
 };

@@ -8,6 +8,7 @@
 
 #include "testbed/analysis/time_budget.h"
 #include "testbed/analysis/violations.h"
+#include "testbed/analysis/wired_diagnosis.h"
 
 namespace ridgeline {
 namespace {
@@ -77,10 +78,9 @@ Json summarize_delivery(const History& history, std::span<const RecordingFigures
       {"saved_ratio", compute_ratio(totals.saved_duration, totals.duration)}};
 }
 
-Json summarize_violations(const History& history) {
+Json summarize_violations(const History& history, const Violations& violations) {
   Json counts;
   Json first_violations = Json::object();
-  const Violations violations = find_violations(history);
   for (std::size_t index = 0; index < violations.size(); ++index) {
     const std::string name(kViolationNames[index]);
     counts[name] = violations[index].count;
@@ -159,12 +159,14 @@ Json write_report(const std::filesystem::path& output_directory, const ReportInp
   }
 
   Json report = summarize_delivery(history, recordings);
-  report.update(summarize_violations(history));
+  const Violations violations = find_violations(history);
+  report.update(summarize_violations(history, violations));
   report.update(summarize_radio(history, recordings, inputs));
   if (!inputs.cpu_cores.empty()) report["cpu_cores"] = inputs.cpu_cores;
   if (!inputs.pss_mib.empty()) report["pss_mib"] = inputs.pss_mib;
   report.update(inputs.extra_fields);
   report["diagnosis"] = diagnose_run(history, recordings);
+  report["diagnosis"].update(diagnose_wired_side(history, recordings, violations, inputs.nodes));
   report["time_budget"] = summarize_phases(history, recordings, inputs);
   report["time_budget"].update(summarize_usage(inputs, history.interval.get_length()));
   report["node_counters"] = inputs.node_counters;

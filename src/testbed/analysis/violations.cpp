@@ -6,6 +6,7 @@
 #include <limits>
 #include <unordered_set>
 
+#include "core/random.h"
 #include "testbed/analysis/contention.h"
 #include "testbed/analysis/delivery.h"
 #include "testbed/analysis/exemptions.h"
@@ -15,6 +16,7 @@ namespace {
 
 using Kind = ViewerEvent::Kind;
 
+constexpr std::size_t kExampleCount = 8;
 constexpr Duration kNoticeLimit = 3s;
 constexpr Duration kRerouteLimit = 5s;
 // Ingest cannot see the shortest delay from the IP camera, nor a camera node that of the route from its gateway.
@@ -109,11 +111,18 @@ class StreamChecker {
   template <typename... Arguments>
   void add(Violation violation, Time time, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     ViolationTally& tally = violations_[static_cast<std::size_t>(violation)];
-    if (tally.count++ > 0 && time >= tally.first_time) return;
-    tally.first_time = time;
-    tally.first_description =
+    // Reservoir sampling.
+    const std::uint64_t slot = tally.count < kExampleCount ? tally.count : mix_seed(0, tally.count) % (tally.count + 1);
+    const bool is_first = tally.count++ == 0 || time < tally.first_time;
+    if (!is_first && slot >= kExampleCount) return;
+    const std::string description =
         fmt::format("time_us {}, camera {}{}: {}", time.count(), camera_id_, is_substream_ ? " substream" : "",
                     fmt::format(format, std::forward<Arguments>(arguments)...));
+    if (slot == tally.examples.size() && slot < kExampleCount) tally.examples.emplace_back();
+    if (slot < kExampleCount) tally.examples[slot] = {time, camera_id_, description};
+    if (!is_first) return;
+    tally.first_time = time;
+    tally.first_description = description;
   }
 
   void check_numbering() {

@@ -27,11 +27,19 @@ inline constexpr std::array<std::string_view, 12> kViolationNames = {
     "held_back",    "unreported_missing", "saved_lost",   "saved_without_quorum",
     "slow_reroute", "understated_age",    "wrong_date",   "never_saved"};
 
+struct ViolationExample {
+  Time time{};
+  CameraId camera = 0;
+  std::string description;
+};
+
 struct ViolationTally {
   std::uint64_t count = 0;
   // The earliest occurrence.
   Time first_time = kEndOfTime;
   std::string first_description;
+  // A uniform sample of the occurrences.
+  std::vector<ViolationExample> examples;
 };
 
 // Indexed by Violation.

@@ -224,9 +224,11 @@ void HistoryWriter::write_early_frames(ViewerId viewer, const EarlyFrameRun& run
 }
 
 void HistoryWriter::write_missing(Duration time, ViewerId viewer, CameraId camera, BlockId first_block,
-                                  std::optional<BlockId> last_block, GapCause cause, StreamKind stream) {
-  Line("missing", time, stream)
-      .add("viewer", viewer)
+                                  std::optional<BlockId> last_block, GapCause cause, StreamKind stream,
+                                  std::optional<GatewayId> gateway) {
+  Line line("missing", time, stream);
+  if (gateway) line.add("gateway", *gateway);
+  line.add("viewer", viewer)
       .add("camera", camera)
       .add("first_block", first_block.to_number())
       .add("last_block", last_block ? std::to_string(last_block->to_number()) : "null")

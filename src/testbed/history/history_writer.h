@@ -111,9 +111,10 @@ class HistoryWriter {
   void write_recovered(Duration time, ViewerId viewer, const Block& block);
   // The event has the time of the last frame. Requires at least one.
   void write_early_frames(ViewerId viewer, const EarlyFrameRun& run);
-  // An empty `last_block` makes it a stall notice.
+  // An empty `last_block` makes it a stall notice. `gateway` serves the subscription.
   void write_missing(Duration time, ViewerId viewer, CameraId camera, BlockId first_block,
-                     std::optional<BlockId> last_block, GapCause cause, StreamKind stream = StreamKind::kMain);
+                     std::optional<BlockId> last_block, GapCause cause, StreamKind stream = StreamKind::kMain,
+                     std::optional<GatewayId> gateway = {});
   void write_read_back(Duration time, const Block& block);
 
   void flush() { file_.flush(); }

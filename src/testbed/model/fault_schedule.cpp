@@ -62,6 +62,7 @@ void add_effect(const Event& event, Duration warmup, NodeFaults& faults) {
   if (event.wired_rate) faults.wired_rate = std::min(*event.wired_rate, faults.wired_rate.value_or(*event.wired_rate));
   faults.wakeup_cost += event.wakeup_cost;
   faults.frame_cost += event.frame_cost;
+  if (event.steal.share > faults.steal.share) faults.steal = event.steal;
   if (action == Action::kSurge) faults.source.bitrate_factor *= event.factor;
   if (action == Action::kSlowSource) {
     SourceConnection& connection = faults.source.connection;

@@ -30,6 +30,7 @@ struct NodeFaults {
   // CPU time per wake-up, and per radio frame received or sent.
   Duration wakeup_cost{};
   Duration frame_cost{};
+  StealSettings steal;
   std::optional<DataRate> wired_rate;
   SourceConditions source;
   Duration clock_offset{};

@@ -22,6 +22,8 @@ enum class SeedStream : std::uint8_t {
   kRadioCampaign,
   kDiskCampaign,
   kUplinkCampaign,
+  kSteal,
+  kStealCampaign,
 };
 
 constexpr std::uint64_t derive_seed(std::uint64_t seed, SeedStream stream) {

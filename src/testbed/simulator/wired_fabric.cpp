@@ -154,6 +154,7 @@ void WiredFabric::add_flow(const SocketPointer& sender) {
   const NodeId sender_id = sender->peer_socket->peer;
   const WiredEndpoint& endpoint = *sender->peer_socket->owner;
   if (!endpoint.status.is_running || endpoint.status.is_isolated || sender->owner->status.is_isolated) return;
+  if (endpoint.status.is_stalled || sender->owner->status.is_stalled) return;
   if (is_partitioned(*sender->owner, sender_id, endpoint, sender->peer)) return;
   if (sender->outgoing.empty()) sender->transferred_bytes = 0;
   const auto peer_rate = endpoint.peer_read_rates.find(sender_id);

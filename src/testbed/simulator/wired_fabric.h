@@ -21,6 +21,8 @@ class WiredEndpoint final : public WiredNetwork {
     // The node has booted and is not paused.
     bool is_running = false;
     bool is_isolated = false;
+    // The whole host has stopped, so unlike in a pause, its kernel sends nothing either.
+    bool is_stalled = false;
     // Per connection.
     DataRate read_rate{10'000'000'000};
     // Of the node's network interface, in each direction. Its connections share it fairly.

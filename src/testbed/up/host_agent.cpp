@@ -30,6 +30,13 @@ std::string read_log_tail(const std::filesystem::path& path) {
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
+void add_gateway_counters(const NodeSlot& slot, NodeId id, NodeUsage& usage) {
+  if (id.role != Role::kGateway) return;
+  slot.metrics.visit_metrics([&](std::string_view name, double value) {
+    if (is_counter(name)) usage.counters[std::string(name)] += value;
+  });
+}
+
 }  // namespace
 
 HostAgent::HostAgent(const RunPlan& plan, std::uint64_t run_id)
@@ -129,10 +136,21 @@ void HostAgent::reconcile_process(Process& process) {
     process.child.emplace(files_.make_command(process.slot), log_.get(), control_.get_descriptor());
     process.is_paused = false;
   }
-  if (process.child && std::exchange(process.is_paused, faults.is_paused) != faults.is_paused) {
-    if (!faults.is_paused) slot.resume_time = control_.get_host_time();
-    process.child->send_signal(faults.is_paused ? SIGSTOP : SIGCONT);
+  if (faults.steal.share > 0 && !process.steal) {
+    process.steal.emplace(plan_.scenario.seed, process.id);
+    stalling_processes_.push_back(&process);
   }
+  update_pause(process);
+}
+
+void HostAgent::update_pause(Process& process) {
+  NodeSlot& slot = get_slot(process);
+  const NodeFaults faults = slot.get_faults();
+  const Duration now = process.steal ? read_steady_clock() : Duration{};
+  const bool is_paused = faults.is_paused || (process.steal && now < process.steal->find_stall_end(now, faults.steal));
+  if (!process.child || std::exchange(process.is_paused, is_paused) == is_paused) return;
+  if (!is_paused) slot.resume_time = control_.get_host_time();
+  process.child->send_signal(is_paused ? SIGSTOP : SIGCONT);
 }
 
 std::string HostAgent::retire_process(Process& process) {
@@ -144,6 +162,7 @@ std::string HostAgent::retire_process(Process& process) {
   get_slot(process).metrics.visit_metrics([&](std::string_view name, double value) {
     if (is_counter(name)) counters[std::string(name)] += value;
   });
+  add_gateway_counters(get_slot(process), process.id, process.usage);
   get_slot(process).metrics.clear();
   process.child.reset();
   return outcome;
@@ -202,6 +221,7 @@ void HostAgent::poll() {
     process.restart_time.reset();
     reconcile_process(process);
   }
+  for (Process* process : stalling_processes_) update_pause(*process);
   status_.is_loaded = status_.is_loaded || have_reached_state(NodeSlot::State::kWaitingForStart);
   status_.is_running =
       status_.is_running || (phase_ > RunPhase::kLoading && have_reached_state(NodeSlot::State::kRunning));
@@ -248,6 +268,7 @@ std::vector<NodeUsage> HostAgent::measure_usage() const {
                           slot.airtime.begin() + plan_.scenario.radio.get_radio_count(process.id.role));
     }
     if (!process.child) continue;
+    add_gateway_counters(slot, process.id, usage);
     usage.cpu_seconds += process.child->get_cpu_seconds();
     usage.run_queue_seconds += process.child->measure_run_queue_seconds();
   }

@@ -43,6 +43,7 @@ class HostAgent {
     bool is_read_back = false;
     std::optional<ChildProcess> child;
     bool is_paused = false;
+    std::optional<StealModel> steal;
     bool is_finished = false;
     // On the steady clock, while the process waits for UpOptions::restart_delay.
     std::optional<Duration> restart_time;
@@ -54,6 +55,8 @@ class HostAgent {
   [[nodiscard]] bool should_run(const Process& process) const;
   // Starts, stops or continues the process, or waits for it if it was killed.
   void reconcile_process(Process& process);
+  // Stops or continues the running process, as a pause or steal time requires.
+  void update_pause(Process& process);
   // Waits for the process, keeps its counters, and returns how it ended.
   std::string retire_process(Process& process);
   void apply_disk_action(Process& process, const FaultOrder& order);
@@ -83,6 +86,8 @@ class HostAgent {
   std::vector<NodeUsage> usage_;
   // The processes that have a disk. Each poll samples one of each role.
   std::map<Role, std::vector<Process*>> disk_processes_;
+  // Those that have had steal time.
+  std::vector<Process*> stalling_processes_;
   std::size_t disk_sample_count_ = 0;
   Duration disk_sample_time_{};
 };

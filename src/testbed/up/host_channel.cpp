@@ -12,15 +12,16 @@ namespace ridgeline {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceConnection, speed, buffer_duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceConditions, bitrate_factor, connection)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StealSettings, share, burst)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeFaults, is_down, is_paused, is_radio_isolated, is_wired_isolated,
                                    has_one_way_links, is_focused, rate_factor, throttle_end_time, source,
-                                   throttle_end_time, clock_offset)
+                                   steal, clock_offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultOrder, phase, action, event_index, faults)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOrders, run_id, phase, start_time, start_utc, first_fault_index, faults, error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeId, role, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RadioAirtime, times_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeUsage, id, cpu_seconds, run_queue_seconds, disk_wait_seconds, wired_sent_bytes,
-                                   radios)
+                                   radios, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CoreSeconds, busy, steal)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostMeasurement, metrics, core_count, core_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostStatus, boot_id, fingerprint, wall_clock_offset, clock_uncertainty, is_loaded,

@@ -67,17 +67,21 @@ class RecordedClient : public Interface, protected ViewerClient::Listener {
     recorder_.record_primed(block);
   }
   void handle_missing(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last, GapCause cause) override {
-    recorder_.record_missing(camera, StreamKind::kMain, first, last, cause);
+    record_missing(camera, StreamKind::kMain, first, last, cause);
   }
   void handle_missing_substream(MonotonicTime /*now*/, CameraId camera, BlockId first, BlockId last,
                                 GapCause cause) override {
-    recorder_.record_missing(camera, StreamKind::kSubstream, first, last, cause);
+    record_missing(camera, StreamKind::kSubstream, first, last, cause);
   }
   void handle_idle_substream(MonotonicTime /*now*/, CameraId camera, BlockId first) override {
-    recorder_.record_missing(camera, StreamKind::kSubstream, first, std::nullopt, GapCause::kCameraSilent);
+    record_missing(camera, StreamKind::kSubstream, first, std::nullopt, GapCause::kCameraSilent);
   }
   void handle_stall(MonotonicTime /*now*/, CameraId camera, BlockId first, GapCause cause) override {
-    recorder_.record_missing(camera, StreamKind::kMain, first, std::nullopt, cause);
+    record_missing(camera, StreamKind::kMain, first, std::nullopt, cause);
+  }
+
+  void record_missing(CameraId camera, StreamKind stream, BlockId first, std::optional<BlockId> last, GapCause cause) {
+    recorder_.record_missing(camera, stream, first, last, cause, client_.find_serving_gateway(camera));
   }
 
   ViewerRecorder recorder_;

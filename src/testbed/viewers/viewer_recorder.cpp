@@ -51,8 +51,8 @@ void ViewerRecorder::record_primed(const Block& block) {
 }
 
 void ViewerRecorder::record_missing(CameraId camera, StreamKind stream, BlockId first, std::optional<BlockId> last,
-                                    GapCause cause) {
-  writer_.write_missing(begin_event(camera, stream), viewer_, camera, first, last, cause, stream);
+                                    GapCause cause, std::optional<GatewayId> gateway) {
+  writer_.write_missing(begin_event(camera, stream), viewer_, camera, first, last, cause, stream, gateway);
 }
 
 void ViewerRecorder::flush_stalled_frames() {
