@@ -192,12 +192,17 @@ Duration Replicator::get_queue_delay(MonotonicTime now, ArchiveId node) const {
 }
 
 std::optional<Duration> Replicator::find_delivery_delay(MonotonicTime now) const {
-  for (const auto& [order, entry] : queue_) {
-    if (!entry.has_ack &&
-        std::ranges::count_if(entry.copies, [&](const Copy& copy) { return can_send(copy); }) >= get_quorum_size())
-      return now - entry.arrival_time;
+  std::optional<Duration> delay;
+  std::uint64_t waiting_count = 0;
+  for (auto item = queue_.rbegin(); item != queue_.rend(); ++item) {
+    const Entry& entry = item->second;
+    if (entry.has_ack ||
+        std::ranges::count_if(entry.copies, [&](const Copy& copy) { return can_send(copy); }) < get_quorum_size())
+      continue;
+    const bool is_majority = 2 * ++waiting_count > added_count_ - item->first + 1;
+    delay = is_majority ? now - entry.arrival_time : delay.value_or(Duration::zero());
   }
-  return std::nullopt;
+  return delay;
 }
 
 Replicator::Entry* Replicator::find_entry(const BlockKey& key) {

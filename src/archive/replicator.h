@@ -34,7 +34,8 @@ class Replicator {
   MonotonicTime poll(MonotonicTime now);
   // The age of the oldest block for `node` that a ping may overtake: one that waits here, or goes through a carrier.
   [[nodiscard]] Duration get_queue_delay(MonotonicTime now, ArchiveId node) const;
-  // The age of the oldest block that has reached none of its archive nodes, although a quorum of them works.
+  // The longest time within which most new blocks have reached none of their archive nodes, although a quorum of them
+  // works. One slow carrier delays only its own share. Empty if no block waits.
   [[nodiscard]] std::optional<Duration> find_delivery_delay(MonotonicTime now) const;
   // The media bytes of the blocks that have reached an archive node.
   [[nodiscard]] std::uint64_t get_acked_bytes() const { return acked_bytes_; }

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <cmath>
+#include <algorithm>
 #include <map>
 
-#include "core/units.h"
+#include "core/decaying_sum.h"
 
 namespace ridgeline::archive {
 
@@ -20,7 +20,7 @@ class SendWindow {
   [[nodiscard]] bool is_overfull(MonotonicTime now) const {
     return static_cast<double>(in_flight_bytes_) >= 2 * get_size_bytes(now);
   }
-  [[nodiscard]] MonotonicTime get_ack_time() const { return ack_time_; }
+  [[nodiscard]] MonotonicTime get_ack_time() const { return acked_bytes_.get_update_time(); }
 
   // Requires that `key` is not in flight.
   void add_request(const Key& key, std::size_t size_bytes) {
@@ -32,9 +32,7 @@ class SendWindow {
     const auto request = in_flight_.extract(key);
     if (!request) return;
     in_flight_bytes_ -= request.mapped();
-    if (!is_acked) return;
-    acked_bytes_ = get_acked_bytes(now) + static_cast<double>(request.mapped());
-    ack_time_ = now;
+    if (is_acked) acked_bytes_.add_value(now, static_cast<double>(request.mapped()));
   }
 
  private:
@@ -42,17 +40,12 @@ class SendWindow {
   static constexpr double kMaxBytes = 64 << 20;
 
   [[nodiscard]] double get_size_bytes(MonotonicTime now) const {
-    return std::min(double{kMinBytes} + get_acked_bytes(now), kMaxBytes);
-  }
-  [[nodiscard]] double get_acked_bytes(MonotonicTime now) const {
-    return acked_bytes_ * std::exp(to_seconds(ack_time_ - now) / to_seconds(kHorizon));
+    return std::min(double{kMinBytes} + acked_bytes_.get_sum(now), kMaxBytes);
   }
 
   std::map<Key, std::size_t> in_flight_;
   std::size_t in_flight_bytes_ = 0;
-  // Decays with the time constant kHorizon since `ack_time_`.
-  double acked_bytes_ = 0;
-  MonotonicTime ack_time_ = kDistantPast;
+  DecayingSum acked_bytes_{kHorizon};
 };
 
 }  // namespace ridgeline::archive

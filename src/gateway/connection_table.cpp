@@ -10,6 +10,8 @@ namespace {
 // Redialing avoids TCP's retransmission backoff after a partition.
 constexpr Duration kPeerTimeout = 3s;
 constexpr Duration kViewerTimeout = 10s;
+// A viewer that has stopped reading says nothing about this gateway.
+constexpr Duration kViewerSilenceTimeout = 500ms;
 // Reached only by a client that acks without reading.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{128} << 20;
 // Of one connection, and of all. The total has room for as many streams as a gateway always admits.
@@ -23,29 +25,6 @@ struct IteratorRange {
   [[nodiscard]] Iterator begin() const { return first; }
   [[nodiscard]] Iterator end() const { return last; }
 };
-
-// Of the bytes of their kind. A delay of fewer is due to their own lines.
-constexpr double kDelayedViewerShare = 0.2;
-constexpr double kDelayedPeerShare = 0.5;
-
-struct QueueSample {
-  Duration delay{};
-  std::uint64_t recent_bytes = 0;
-};
-
-// The longest delay that at least `min_count` connections reach, which carry `min_share` of the bytes.
-Duration find_shared_delay(std::vector<QueueSample> samples, double min_share, std::size_t min_count) {
-  std::ranges::sort(samples, std::greater(), &QueueSample::delay);
-  std::uint64_t total_bytes = 0;
-  for (const QueueSample& sample : samples) total_bytes += sample.recent_bytes;
-  std::uint64_t delayed_bytes = 0;
-  for (std::size_t index = 0; index < samples.size(); ++index) {
-    delayed_bytes += samples[index].recent_bytes;
-    if (index + 1 >= min_count && static_cast<double>(delayed_bytes) >= min_share * static_cast<double>(total_bytes))
-      return samples[index].delay;
-  }
-  return {};
-}
 
 }  // namespace
 
@@ -320,17 +299,18 @@ void ConnectionTable::flush_queues(MonotonicTime now) {
   }
 }
 
-Duration ConnectionTable::compute_queue_delay(MonotonicTime now, bool includes_peers) const {
-  std::vector<QueueSample> viewers;
-  std::vector<QueueSample> peers;
+std::vector<DelayMonitor::Connection> ConnectionTable::list_delays(MonotonicTime now) const {
+  std::vector<DelayMonitor::Connection> delays;
   for (const auto& [node, connection] : connections_) {
-    const QueueSample sample{connection.subscriber.get_queue_delay(now), connection.subscriber.get_recent_bytes()};
-    if (node.role == Role::kViewer && sample.recent_bytes > 0) viewers.push_back(sample);
-    if (includes_peers && node.role == Role::kGateway && !services_.monitor.is_suspect(node.index))
-      peers.push_back(sample);
+    const Subscriber& subscriber = connection.subscriber;
+    const PeerMonitor& monitor = services_.monitor;
+    const bool is_remote_slow = subscriber.is_peer()
+                                    ? monitor.is_suspect(node.index) || monitor.get_health(node.index).own_delay.is_slow
+                                    : now - subscriber.get_last_heartbeat_time() >= kViewerSilenceTimeout;
+    delays.push_back({subscriber.is_peer(), subscriber.get_queue_delay(now), subscriber.get_offered_bytes(now),
+                      static_cast<double>(subscriber.get_recent_bytes()), is_remote_slow});
   }
-  return std::max(find_shared_delay(std::move(viewers), kDelayedViewerShare, /*min_count=*/2),
-                  find_shared_delay(std::move(peers), kDelayedPeerShare, /*min_count=*/1));
+  return delays;
 }
 
 int ConnectionTable::count_viewers() const {
@@ -344,6 +324,7 @@ void ConnectionTable::visit_metrics(const MetricVisitor& visitor) const {
   visitor("subscriber_blocks_sent_total", static_cast<double>(counters_.sent_block_count));
   visitor("subscriber_frames_sent_total", static_cast<double>(counters_.sent_frame_count));
   visitor("subscriber_blocks_skipped_total", static_cast<double>(counters_.skipped_block_count));
+  visitor("peer_blocks_skipped_total", static_cast<double>(counters_.skipped_peer_block_count));
   visitor("subscriber_bytes_sent_total", static_cast<double>(counters_.sent_bytes));
   visitor("subscriber_messages_malformed_total", static_cast<double>(malformed_count_));
   visitor("subscriber_timeouts_total", static_cast<double>(timeout_count_));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/archive_proxy.h"
+#include "gateway/delay_monitor.h"
 #include "gateway/peer_router.h"
 #include "gateway/radio/majority_clock.h"
 #include "gateway/reply_budget.h"
@@ -49,8 +50,7 @@ class ConnectionTable {
   // Sends what has waited for the ViewerBudget, to the connections in turn.
   void flush_queues(MonotonicTime now);
 
-  // As in ViewerOffload::Sample. One slow viewer alone does not count, nor do peers with a minority of the bytes.
-  [[nodiscard]] Duration compute_queue_delay(MonotonicTime now, bool includes_peers) const;
+  [[nodiscard]] std::vector<DelayMonitor::Connection> list_delays(MonotonicTime now) const;
   [[nodiscard]] std::uint64_t get_acked_bytes() const { return counters_.acked_bytes; }
   [[nodiscard]] int count_viewers() const;
   void visit_metrics(const MetricVisitor& visitor) const;

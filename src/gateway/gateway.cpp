@@ -57,6 +57,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                 config.retired_nodes, *receiver),
         uplink(context),
         budget(context),
+        delays(context, /*can_be_relieved=*/!config.has_radio),
         directory(context.id.index, monitor),
         hub(context, config.gateway_count, directory, monitor, *receiver),
         connections(context.id.index, {router, *receiver, *archive, monitor, directory, hub, clock, uplink, budget}),
@@ -93,15 +94,17 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       connections.expire_connections(now);
     }
     if (now >= next_peer_tick_time_) {
-      next_peer_tick_time_ = now + PeerMonitor::kInterval;
-      connections.send_peer_heartbeats(now, /*is_urgent=*/monitor.take_new_suspicion());
+      delays.poll(now, std::exchange(next_peer_tick_time_, now + PeerMonitor::kInterval), connections.list_delays(now));
+      monitor.set_own_delay(delays.get_own_delay());
+      connections.send_peer_heartbeats(now, /*is_urgent=*/monitor.take_urgent_change());
       router.send_probes(now);
       const std::vector<ArchiveHealth> archives = archive->get_health(now);
       const std::set<archive::ArchiveId> writable_nodes = list_writable_nodes(archives);
       update_clock(now, archives, /*can_save=*/std::ssize(writable_nodes) >= placement_.get_quorum_size());
       // Cameras take the time of a gateway that has a quorum as final.
       update_quorums(clock.is_disputed() ? std::set<archive::ArchiveId>{} : writable_nodes);
-      update_uplink(now);
+      // A viewer gateway's remedy is to report its delay. The copies that it carries then take another way.
+      if (monitor.has_radio()) update_uplink(now);
       hub.poll(now);
     }
     budget.refill_tokens(now);
@@ -119,9 +122,11 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     receiver->visit_metrics(visitor);
     archive->visit_metrics(visitor);
     connections.visit_metrics(visitor);
-    visitor("peer_tunnels", router.count_tunnels());
-    visitor("peers_monitored", monitor.count_monitored_peers());
-    visitor("uplink_viewers_limited", budget.is_limiting() ? 1 : 0);
+    router.visit_metrics(visitor);
+    monitor.visit_metrics(visitor);
+    budget.visit_metrics(visitor);
+    delays.visit_metrics(visitor);
+    visitor("uplink_camera_moves_total", static_cast<double>(turned_away_count_));
     visitor("uplink_turned_away_cameras", static_cast<double>(turned_away_cameras_.size()));
     hub.visit_metrics(visitor);
     clock.visit_metrics(visitor);
@@ -142,6 +147,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   PeerMonitor monitor;
   UplinkMonitor uplink;
   ViewerBudget budget;
+  DelayMonitor delays;
   Directory directory;
   StreamHub hub;
   ConnectionTable connections;
@@ -190,6 +196,14 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   [[nodiscard]] bool is_member(GatewayId gateway) const override { return monitor.is_peer({Role::kGateway, gateway}); }
 
   [[nodiscard]] bool is_suspect(GatewayId gateway) const override { return monitor.is_suspect(gateway); }
+
+  [[nodiscard]] bool has_slow_end(GatewayId gateway) const override {
+    return delays.get_own_delay() != OwnDelay{} || monitor.get_health(gateway).own_delay != OwnDelay{};
+  }
+
+  [[nodiscard]] bool have_radios(GatewayId gateway) const override {
+    return monitor.has_radio() && monitor.get_health(gateway).has_radio;
+  }
 
   void handle_block(MonotonicTime now, const Block& block, std::optional<MonotonicTime> capture_time) override {
     if (capture_time) release_block(now, block, *capture_time);
@@ -285,28 +299,30 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     if (now >= next_offload_time_) {
       next_offload_time_ = now + ViewerOffload::kInterval;
       hub.update_offload(
-          now, monitor.is_interrupted(now) ? 0us : connections.compute_queue_delay(now, /*includes_peers=*/false),
+          now, monitor.is_interrupted(now) ? 0us : delays.get_viewer_link_delay(),
           budget.get_link_rate());
       budget.set_relief_end_time(
           std::max(hub.get_offload().get_relief_end_time(), uplink.get_camera_offload().get_relief_end_time()));
     }
     const StoreTraffic traffic = archive->get_store_traffic(now);
-    const Duration subscriber_delay = connections.compute_queue_delay(now, /*includes_peers=*/true);
-    budget.poll(now, {monitor.is_interrupted(now) ? 0us : traffic.queue_delay, subscriber_delay,
+    const Duration archive_delay = delays.discount_lost_time(traffic.queue_delay);
+    const Duration subscriber_delay = delays.get_subscriber_link_delay();
+    budget.poll(now, {monitor.is_interrupted(now) ? 0us : archive_delay, subscriber_delay,
                       live_bytes_ + traffic.carried_bytes, traffic.delivered_bytes, connections.get_acked_bytes(),
                       carriable_bytes_, monitor.is_interrupted(now)});
     archive->set_store_rate_limit(now, budget.get_archive_limit(now));
-    uplink.set_link_busy(std::max(traffic.queue_delay, subscriber_delay) >= kBusyLinkDelay &&
+    uplink.set_link_busy(std::max(archive_delay, subscriber_delay) >= kBusyLinkDelay &&
                          !budget.is_making_room() && !budget.is_draining_backlog(now));
     // Without viewer gateways, a watched camera crosses the link at least twice, and saving alone may keep up.
     const std::optional<double> copy_count = hub.get_offload().get_min_copy_count();
-    const bool is_shared = traffic.queue_delay >= kBusyLinkDelay && subscriber_delay >= kStarvedSubscriberDelay;
+    const bool is_shared = archive_delay >= kBusyLinkDelay && subscriber_delay >= kStarvedSubscriberDelay;
     uplink.set_watchable_rate(copy_count && is_shared ? std::optional(budget.get_mean_link_rate() / *copy_count)
                                                       : std::nullopt);
     uplink.poll(now, traffic.delivered_bytes, monitor.list_working_peers(now), monitor.is_interrupted(now));
     receiver->set_uplink_capacity(now, uplink.get_camera_offload().get_capacity());
     if (const std::set<CameraId>& turned_away = uplink.get_camera_offload().get_turned_away_cameras();
         turned_away != turned_away_cameras_) {
+      turned_away_count_ += std::max(turned_away.size(), turned_away_cameras_.size()) - turned_away_cameras_.size();
       turned_away_cameras_ = turned_away;
       receiver->set_turned_away_cameras(turned_away);
     }
@@ -375,6 +391,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   std::uint64_t carriable_bytes_ = 0;
   // As the receiver was last told.
   std::set<CameraId> turned_away_cameras_;
+  std::uint64_t turned_away_count_ = 0;
   bool has_dialed_ = false;
   MonotonicTime next_peer_tick_time_ = kDistantPast;
   MonotonicTime next_viewer_tick_time_ = kDistantPast;

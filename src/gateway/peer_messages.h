@@ -89,6 +89,16 @@ inline constexpr std::size_t kMaxReportsPerUpdate = 1000;
 // How the sender's blocks are saved; see UplinkMonitor.
 enum class SaveState : std::uint8_t { kNormal, kNoQuorum, kLagging, kTooSlow };
 
+// What a gateway's own host or link does to its connections; see DelayMonitor.
+struct OwnDelay {
+  // It has just delayed them.
+  bool is_slow = false;
+  // Two levels halve the work that it asks for as a viewer gateway.
+  std::uint8_t relief_level = 0;
+
+  bool operator==(const OwnDelay&) const = default;
+};
+
 // What a gateway tells a peer about itself, and about the path between them.
 struct GatewayHealth {
   bool has_radio = true;
@@ -106,6 +116,7 @@ struct GatewayHealth {
   std::vector<GatewayId> lost_peers;
   // How long the receiver's latest heartbeat was queued on its way to the sender.
   Duration queue_delay{};
+  OwnDelay own_delay;
 };
 
 struct PeerHeartbeat {

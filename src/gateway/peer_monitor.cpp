@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "archive/archive_links.h"
+#include "core/random.h"
 #include "wire/radio_frame.h"
 
 namespace ridgeline {
@@ -55,7 +56,7 @@ PeerMonitor::PeerMonitor(const NodeContext& context, Position position, bool has
       archive_input_times_(archive_count, kDistantPast),
       retired_nodes_(std::move(retired_nodes)),
       pauses_(kPauseThreshold) {
-  if (!has_radio) viewer_gateways_.insert(self_);
+  update_viewer_gateways();
 }
 
 void PeerMonitor::record_input(MonotonicTime now, NodeId node) {
@@ -66,20 +67,37 @@ void PeerMonitor::record_input(MonotonicTime now, NodeId node) {
 
 void PeerMonitor::record_heartbeat(MonotonicTime now, GatewayId gateway, const GatewayHealth& health, Duration age) {
   Peer& peer = peers_[gateway];
-  peer.is_connected = true;
+  const bool has_changed = !std::exchange(peer.is_connected, true) || peer.health.own_delay.relief_level != health.own_delay.relief_level;
   peer.health = health;
   peer.inbound_path.add_sample(now, age);
-  if (health.has_radio) {
-    viewer_gateways_.erase(gateway);
-  } else {
-    viewer_gateways_.insert(gateway);
-  }
+  if (has_changed) update_viewer_gateways();
   // A viewer gateway shares no relays with a radio gateway, and must not displace one that does.
   const double distance_m = has_radio_ && !health.has_radio
                                 ? HUGE_VAL
                                 : std::hypot(health.position.x_m - position_.x_m, health.position.y_m - position_.y_m);
   if (std::exchange(peer.distance_m, distance_m) != distance_m) find_near_peers();
   for (const GatewayId suspect : health.suspects) monitor_peer(now, suspect);
+}
+
+void PeerMonitor::set_own_delay(OwnDelay delay) {
+  if (std::exchange(own_delay_, delay) == delay) return;
+  has_urgent_change_ = true;
+  update_viewer_gateways();
+}
+
+void PeerMonitor::update_viewer_gateways() {
+  viewer_gateways_.clear();
+  if (!has_radio_) viewer_gateways_.push_back({.id = self_, .position = position_, .relief_level = own_delay_.relief_level});
+  for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
+    const GatewayHealth& health = peers_[gateway].health;
+    if (peers_[gateway].is_connected && !health.has_radio)
+      viewer_gateways_.push_back({.id = gateway, .position = health.position, .relief_level = health.own_delay.relief_level});
+  }
+  assign_work_shares(viewer_gateways_);
+  const double share = has_radio_ ? 1 : viewer_gateways_.front().work_share;
+  if ((std::exchange(work_share_, share) == 1) == (share == 1)) return;
+  log_warning_(share == 1 ? "this gateway takes its full share of cameras and viewers again"
+                          : "this gateway is slow: moving cameras and viewers to other viewer gateways");
 }
 
 void PeerMonitor::monitor_peer(MonotonicTime now, GatewayId gateway) {
@@ -106,13 +124,16 @@ void PeerMonitor::update_monitoring(MonotonicTime now) {
     // The peer learns of it with the next heartbeat.
     peer.monitoring_start_time = is_monitored ? std::min(peer.monitoring_start_time, now + kInterval) : kNever;
     const bool is_suspect = now - std::max(peer.get_silence_start(), boot_time_) >= kSuspicionTimeout;
-    has_new_suspect_ |= !std::exchange(peer.is_suspect, is_suspect) && is_suspect;
+    has_urgent_change_ |= !std::exchange(peer.is_suspect, is_suspect) && is_suspect;
     if (is_suspect) suspects_.push_back(gateway);
     if (now - peer.get_silence_start() >= kLossTimeout) lost_peers_.push_back(gateway);
   }
 }
 
-void PeerMonitor::record_disconnection(GatewayId gateway) { peers_[gateway].is_connected = false; }
+void PeerMonitor::record_disconnection(GatewayId gateway) {
+  peers_[gateway].is_connected = false;
+  update_viewer_gateways();
+}
 
 void PeerMonitor::detect_pause(MonotonicTime now) {
   const MonotonicTime previous_time = pauses_.get_poll_time();
@@ -208,8 +229,10 @@ void PeerMonitor::update_peer(MonotonicTime now, GatewayId gateway) {
     return;
   }
   if (is_in_grace_period(now)) return;
-  if (!is_reachable && !std::exchange(peer.is_unreachable, true))
+  if (!is_reachable && !std::exchange(peer.is_unreachable, true)) {
+    ++unreachable_count_;
     log_warning_(fmt::format("gateway:{} is unreachable", gateway));
+  }
   const bool has_evidence =
       is_reachable || !peer.is_connected || last_input_time_ - peer.get_silence_start() >= kWitnessMargin;
   if (peer.is_retracted || !has_evidence || is_offline_) return;
@@ -227,7 +250,8 @@ GatewayHealth PeerMonitor::make_health(MonotonicTime now, GatewayId receiver) co
           .position = position_,
           .suspects = is_reliable ? suspects_ : std::vector<GatewayId>(),
           .lost_peers = lost_peers_,
-          .queue_delay = peers_[receiver].inbound_path.get_queue_delay(now)};
+          .queue_delay = peers_[receiver].inbound_path.get_queue_delay(now),
+          .own_delay = own_delay_};
 }
 
 std::optional<GatewayId> PeerMonitor::find_distributor(CameraId camera, std::optional<GatewayId> source) const {
@@ -236,13 +260,13 @@ std::optional<GatewayId> PeerMonitor::find_distributor(CameraId camera, std::opt
     return is_isolated || std::ranges::count(lost_peers, source) > 0;
   };
   std::vector<ViewerGateway> gateways;
-  for (const GatewayId gateway : viewer_gateways_) {
-    const Peer& peer = peers_[gateway];
-    if (gateway == self_) {
-      gateways.push_back({self_, position_, is_cut_off(viewer_heartbeat_.is_isolated, lost_peers_)});
-    } else if (peer.is_connected && !peer.is_unreachable) {
-      gateways.push_back({gateway, peer.health.position, is_cut_off(peer.health.is_isolated, peer.health.lost_peers)});
-    }
+  gateways.reserve(viewer_gateways_.size());
+  for (const ViewerGateway& gateway : viewer_gateways_) {
+    const Peer& peer = peers_[gateway.id];
+    if (peer.is_unreachable) continue;
+    gateways.emplace_back(gateway).is_cut_off = gateway.id == self_
+                                                    ? is_cut_off(viewer_heartbeat_.is_isolated, lost_peers_)
+                                                    : is_cut_off(peer.health.is_isolated, peer.health.lost_peers);
   }
   // A radio gateway can do without them.
   if (has_radio_) std::erase_if(gateways, [](const ViewerGateway& gateway) { return gateway.is_cut_off; });
@@ -252,12 +276,23 @@ std::optional<GatewayId> PeerMonitor::find_distributor(CameraId camera, std::opt
   return choose_distributor(self_, position_, camera, source_position, gateways);
 }
 
+std::optional<GatewayId> PeerMonitor::find_substitute(CameraId camera, std::optional<GatewayId> source, bool is_popular) const {
+  const std::uint64_t hash = mix_seed(self_, camera);
+  if (Random(hash).draw_unit() < work_share_) return std::nullopt;
+  const auto distributor = find_distributor(is_popular ? static_cast<CameraId>(hash) : camera, source);
+  if (!distributor || !is_same_site(peers_[*distributor].health.position, position_)) return std::nullopt;
+  return distributor;
+}
+
 bool PeerMonitor::needs_frequent_heartbeats(GatewayId gateway) const {
   return peers_[gateway].health.is_monitoring || peers_[gateway].monitoring_start_time != kNever;
 }
 
-int PeerMonitor::count_monitored_peers() const {
-  return static_cast<int>(std::ssize(peers_) - std::ranges::count(peers_, kNever, &Peer::monitoring_start_time));
+void PeerMonitor::visit_metrics(const MetricVisitor& visitor) const {
+  visitor("peers_monitored",
+          static_cast<double>(std::ssize(peers_) - std::ranges::count(peers_, kNever, &Peer::monitoring_start_time)));
+  visitor("peer_outages_total", static_cast<double>(unreachable_count_));
+  visitor("host_work_share", work_share_);
 }
 
 bool PeerMonitor::is_peer(NodeId node) const {

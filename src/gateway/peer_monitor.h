@@ -40,6 +40,8 @@ class PeerMonitor {
   // It is isolated too while its wired link cannot carry its cameras.
   void set_uplink_too_slow(bool is_too_slow) { is_uplink_too_slow_ = is_too_slow; }
   void set_peer_count_without_quorum(int count) { peer_count_without_quorum_ = count; }
+  // As in GatewayHealth. The peers are told at once.
+  void set_own_delay(OwnDelay delay);
   // Monitors `gateway` until the calls have stopped for a few kInterval.
   void monitor_peer(MonotonicTime now, GatewayId gateway);
 
@@ -48,12 +50,11 @@ class PeerMonitor {
   // Part of poll(). Call it also before judging input that may have waited in a paused process.
   void detect_pause(MonotonicTime now);
 
-  // Whether a peer has become a suspect since the last call, which all others must be told.
-  [[nodiscard]] bool take_new_suspicion() { return std::exchange(has_new_suspect_, false); }
+  // Whether, since the last call, a peer has become a suspect or the own delay has changed, which all must be told.
+  [[nodiscard]] bool take_urgent_change() { return std::exchange(has_urgent_change_, false); }
 
   [[nodiscard]] GatewayHealth make_health(MonotonicTime now, GatewayId receiver) const;
   [[nodiscard]] bool needs_frequent_heartbeats(GatewayId gateway) const;
-  [[nodiscard]] int count_monitored_peers() const;
   // Whether it has missed three heartbeats.
   [[nodiscard]] bool is_suspect(GatewayId gateway) const { return peers_[gateway].is_suspect; }
   [[nodiscard]] const GatewayHeartbeat& get_viewer_heartbeat() const { return viewer_heartbeat_; }
@@ -67,6 +68,9 @@ class PeerMonitor {
   [[nodiscard]] const GatewayHealth& get_health(GatewayId peer) const { return peers_[peer].health; }
   // See choose_distributor(). `source` is the gateway that decodes `camera`, which may be this one.
   [[nodiscard]] std::optional<GatewayId> find_distributor(CameraId camera, std::optional<GatewayId> source) const;
+  // Where a slow viewer gateway sends the viewers of `camera`: the gateway of its site that has the video anyway.
+  // Most have that of a camera that `is_popular`, so each slow gateway then chooses another.
+  [[nodiscard]] std::optional<GatewayId> find_substitute(CameraId camera, std::optional<GatewayId> source, bool is_popular) const;
   // Whether `gateway` is a peer that is unreachable or has lost its radio.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
   // The peers with a working radio that have been heard in the last seconds, however badly the link works.
@@ -80,6 +84,7 @@ class PeerMonitor {
   [[nodiscard]] bool has_heard_all_peers() const;
   [[nodiscard]] std::vector<WiredNodeSnapshot> get_peers() const;
   [[nodiscard]] WiredNodeSnapshot get_self() const { return {{Role::kGateway, self_}, true, {}, get_node_info_()}; }
+  void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
   struct Peer {
@@ -114,6 +119,7 @@ class PeerMonitor {
   [[nodiscard]] bool is_in_minority(MonotonicTime now) const;
   [[nodiscard]] bool may_hide_saving_gateway(MonotonicTime now) const;
   void find_near_peers();
+  void update_viewer_gateways();
   void update_monitoring(MonotonicTime now);
   void update_isolation(MonotonicTime now);
   void update_peer(MonotonicTime now, GatewayId gateway);
@@ -127,11 +133,15 @@ class PeerMonitor {
   CameraReceiver& receiver_;
   // By gateway ID. The entry of this gateway has only `outage_time`.
   std::vector<Peer> peers_;
-  // Those known to have no radio, which may include this one.
-  std::set<GatewayId> viewer_gateways_;
+  // Those that are connected and have no radio, which may include this one.
+  std::vector<ViewerGateway> viewer_gateways_;
+  OwnDelay own_delay_;
+  // As in ViewerGateway.
+  double work_share_ = 1;
+  std::uint64_t unreachable_count_ = 0;
   std::vector<GatewayId> suspects_;
   std::vector<GatewayId> lost_peers_;
-  bool has_new_suspect_ = false;
+  bool has_urgent_change_ = false;
   // By archive ID.
   std::vector<MonotonicTime> archive_input_times_;
   std::set<NodeId> retired_nodes_;

@@ -22,6 +22,8 @@ constexpr Duration kProbingTimeout = 3s;
 constexpr Duration kRoundTripInterval = 10s;
 // On a slow line, a keyframe or a retransmission is silence too, and each tunnel repeats video.
 constexpr Duration kSlowLineSilenceTimeout = 1s;
+// Only the retraction of routes makes a tunnel urgent. On busy hosts, shorter silences are common.
+constexpr Duration kViewerGatewaySilenceTimeout = 500ms;
 // Outlasts the longest interval between two probings.
 constexpr Duration kSlowLineMemory = 90s;
 
@@ -104,8 +106,9 @@ void PeerRouter::send_probes(MonotonicTime now) {
 }
 
 void PeerRouter::record_path_state(MonotonicTime now, GatewayId gateway, std::optional<DataRate> slow_rate) {
-  // A gateway that is paused or cut off acks nothing, whatever the link's rate.
-  const bool is_current = now - peers_[gateway].last_input_time < kSlowLineSilenceTimeout && !has_paused(now);
+  // A gateway that is paused, slow or cut off acks late, whatever the link's rate.
+  const bool is_current = now - peers_[gateway].last_input_time < kSlowLineSilenceTimeout && !has_paused(now) &&
+                          !listener_.has_slow_end(gateway);
   histories_[gateway].path.record_state(now, is_current ? slow_rate : std::nullopt);
 }
 
@@ -134,8 +137,10 @@ void PeerRouter::redial_peer(GatewayId gateway) {
   if (std::exchange(peers_[gateway].needs_redial, false)) transport_.connect({Role::kGateway, gateway});
 }
 
-int PeerRouter::count_tunnels() const {
-  return static_cast<int>(std::ranges::count_if(peers_, [](const Peer& peer) { return peer.tunnel.has_value(); }));
+void PeerRouter::visit_metrics(const MetricVisitor& visitor) const {
+  visitor("peer_tunnels",
+          static_cast<double>(std::ranges::count_if(peers_, [](const Peer& peer) { return peer.tunnel.has_value(); })));
+  visitor("peer_tunnels_opened_total", static_cast<double>(opened_tunnel_count_));
 }
 
 bool PeerRouter::is_peer(NodeId node) const {
@@ -173,11 +178,11 @@ void PeerRouter::handle_probe_reply(MonotonicTime now, NodeId archive, const Tun
   if (reply.gateway < self_ || reply.sequence < to_sequence(peer.open_time) || reply.sequence > to_sequence(now))
     return;
   const MonotonicTime send_time{Duration{reply.sequence}};
-  // Only a probe that was sent during the silence shows that a message is overdue, and not on its way. After a mere
-  // pause of either gateway, the message has usually arrived by now.
+  // After a pause of either gateway, a reply can overtake the overdue messages. The probes continue.
+  if (has_paused(now) || reply.kind == TunnelMessageKind::kPauseReply) return;
+  // Only a probe that was sent during the silence shows that a message is overdue, and not on its way.
   const bool is_input_silent = needs_tunnel(now, reply.gateway) && send_time >= peer.last_input_time + kProbeDelay;
-  const bool may_be_bad_link = !has_paused(now) && reply.kind != TunnelMessageKind::kPauseReply &&
-                               now - history.tunnel_failure_time >= kMaxRedialDelay;
+  const bool may_be_bad_link = now - history.tunnel_failure_time >= kMaxRedialDelay;
   // Until its first message, the peer may still be reporting on the previous connection.
   const bool is_output_silent = may_be_bad_link && reply.kind == TunnelMessageKind::kSilenceReply &&
                                 send_time >= peer.first_probe_time && now - peer.probe_time < kProbeDelay &&
@@ -185,8 +190,11 @@ void PeerRouter::handle_probe_reply(MonotonicTime now, NodeId archive, const Tun
   if (!is_input_silent && !is_output_silent) return;
   if (!peer.tunnel) {
     // In a shared bottleneck, the padding itself can make the link seem silent.
-    const bool may_be_slow_line = history.path.is_probing() || now - history.slow_line_time < kSlowLineMemory;
-    if (may_be_slow_line && now - peer.last_input_time < kSlowLineSilenceTimeout) return;
+    const bool may_be_slow_line = history.path.is_probing() || now - history.slow_line_time < kSlowLineMemory ||
+                                  listener_.has_slow_end(reply.gateway);
+    const Duration silence = now - peer.last_input_time;
+    if (may_be_slow_line && silence < kSlowLineSilenceTimeout) return;
+    if (is_input_silent && silence < kViewerGatewaySilenceTimeout && !listener_.have_radios(reply.gateway)) return;
     // A small probe overtakes a large message even in the link's own bottleneck.
     if (!is_input_silent) return start_probing(now, archive, reply.gateway);
     if (may_be_bad_link && start_backoff(now, reply.gateway, /*is_silent=*/true))
@@ -256,6 +264,7 @@ void PeerRouter::open_tunnel(MonotonicTime now, NodeId node, const Tunnel& tunne
   if (!is_tunneled(node))
     log_warning_(fmt::format("the link to {} is silent or slow: tunneling through {}", to_string(node),
                              to_string(tunnel.archive)));
+  ++opened_tunnel_count_;
   histories_[node.index].path.record_state(now, std::nullopt);
   peers_[node.index] = {.last_input_time = now, .tunnel = tunnel, .needs_redial = peers_[node.index].needs_redial};
   listener_.handle_connected(now, node);

@@ -30,6 +30,10 @@ class PeerRouter final : public WiredNetwork {
     [[nodiscard]] virtual bool is_member(GatewayId gateway) const = 0;
     // Whether the peer's heartbeats are overdue.
     [[nodiscard]] virtual bool is_suspect(GatewayId gateway) const = 0;
+    // Whether this gateway or the peer delays all its connections, which no tunnel avoids.
+    [[nodiscard]] virtual bool has_slow_end(GatewayId gateway) const = 0;
+    // Whether neither this gateway nor the peer is a viewer gateway.
+    [[nodiscard]] virtual bool have_radios(GatewayId gateway) const = 0;
   };
 
   PeerRouter(const NodeContext& context, std::uint32_t gateway_count, Listener& listener);
@@ -49,7 +53,7 @@ class PeerRouter final : public WiredNetwork {
   // Looks for a tunnel to each silent or lagging peer, and redials when that is due. Call it at the interval of peer
   // heartbeats.
   void send_probes(MonotonicTime now);
-  [[nodiscard]] int count_tunnels() const;
+  void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
   static constexpr Duration kMinRedialDelay = 10s;
@@ -118,6 +122,7 @@ class PeerRouter final : public WiredNetwork {
   std::vector<History> histories_;
   std::set<NodeId> connected_archives_;
   std::uint64_t next_tunnel_id_;
+  std::uint64_t opened_tunnel_count_ = 0;
   PauseDetector pauses_;
   std::function<void(std::string_view)> log_warning_;
   // For get_archive().

@@ -63,7 +63,8 @@ void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subsc
                           Subscriber::Kind kind) {
   Camera& camera = cameras_[request.camera];
   discard_outdated(now, request.camera, camera);
-  if (!request.options.is_keyframes_only) discard_keyframe_cache(request.camera, camera);
+  if (!request.options.is_keyframes_only && lacks_blocks(now, camera, request.positions.main.block))
+    restart_upstream(request.camera, camera);
   if (subscriber.get_subscriptions().contains(request.camera)) {
     count_subscription(request.camera, camera, subscriber, -1);
   } else {
@@ -77,12 +78,14 @@ void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subsc
     notify_viewers(now, request.camera, camera);
   }
   // A gateway that takes over a camera or its viewers must not fetch again what they have had from the source.
-  const bool is_takeover = subscriber.is_peer() ? kind == Subscriber::Kind::kRelayedPeer && !monitor_.has_radio()
-                                                : directory_.find_remote_server(request.camera) == self_;
+  const bool is_takeover = monitor_.has_radio()
+                               ? !subscriber.is_peer() && directory_.find_remote_server(request.camera) == self_
+                               : !subscriber.is_local_only(request.camera);
   if (!camera.upstream && is_takeover) {
     camera.upstream = {.camera = request.camera,
                        .id = ++last_upstream_id_,
-                       .first_blocks = {request.positions.main.block, request.positions.substream.block}};
+                       .first_blocks = {request.positions.main.block, request.positions.substream.block},
+                       .takeover_time = now};
   }
   update_upstream(request.camera, camera, request.lookback);
   update_popularity(camera);
@@ -202,6 +205,7 @@ void StreamHub::handle_peer_media(MonotonicTime now, GatewayId peer, const Strea
   const auto entry = cameras_.find(header.camera);
   if (entry == cameras_.end() || !entry->second.upstream || entry->second.upstream->id != message.subscription) return;
   Camera& camera = entry->second;
+  if (header.id != BlockId{} && header.id == camera.upstream->first_blocks[header.stream]) directory_.record_takeover(header);
   LiveBlock live{message.block, message.earliest_capture_time, now - message.min_age, message.gap_cause};
   live.gap_cause = translate_gap_cause(now, peer, message.gap_cause);
   if (!message.is_complete) return add_frame(now, camera, {std::move(live), message.offset, message.capture_offset});
@@ -323,8 +327,8 @@ void StreamHub::set_incident_cameras(MonotonicTime now, std::set<CameraId> camer
 }
 
 std::optional<GatewayId> StreamHub::choose_location(MonotonicTime now, CameraId camera) const {
-  if (!monitor_.has_radio()) return std::nullopt;
   const std::optional<GatewayId> source = directory_.get_record(camera).find_gateway();
+  if (!monitor_.has_radio()) return monitor_.find_substitute(camera, source, /*is_popular=*/count_viewers(camera) >= 2);
   if (const auto distributor = monitor_.find_distributor(camera, source)) return distributor;
   const auto server = source == self_ ? offload_.find_ready_server(now, camera) : directory_.find_remote_server(camera);
   return server ? server : source;
@@ -391,10 +395,19 @@ void StreamHub::discard_outdated(MonotonicTime now, CameraId id, Camera& camera)
   if (picture && picture->gateway != self_) camera.buffers.main.clear_cache();
 }
 
-// A keyframes-only subscription at a peer fills the cache with holes, and has moved the peer's cursor past them. A new
-// subscription makes the peer send its own cache.
-void StreamHub::discard_keyframe_cache(CameraId id, Camera& camera) {
-  if (!camera.upstream || !camera.upstream->options.is_keyframes_only || camera.upstream->requests.empty()) return;
+// A keyframes-only subscription at a peer fills the cache with holes. A takeover starts at its first subscriber's
+// position, but those who leave a slow gateway are not equally far behind, and a new one needs a keyframe.
+bool StreamHub::lacks_blocks(MonotonicTime now, const Camera& camera, BlockId position) {
+  if (!camera.upstream || camera.upstream->requests.empty()) return false;
+  if (camera.upstream->options.is_keyframes_only) return true;
+  if (position >= camera.upstream->first_blocks.main) return false;
+  const std::span<const LiveBlock> cached = camera.buffers.main.get_cache().get_blocks(now, Duration::zero());
+  return now - camera.upstream->takeover_time < kLiveDeadline ||
+         std::ranges::none_of(cached, [](const LiveBlock& live) { return live.block.header.is_keyframe; });
+}
+
+// The peer's cursor has passed the blocks that the cache lacks. A new subscription makes the peer send its own cache.
+void StreamHub::restart_upstream(CameraId id, Camera& camera) {
   const std::optional<PictureReport>& picture = directory_.get_record(id).picture;
   if (!picture || picture->gateway == self_) return;
   router_.cancel_requests(*std::exchange(camera.upstream, std::nullopt));

@@ -88,7 +88,9 @@ class StreamHub final : public Directory::Listener {
   // `gateway` has decoded `block`.
   void add_block(MonotonicTime now, Camera& camera, GatewayId gateway, const LiveBlock& block);
   void release_late_blocks(MonotonicTime now, CameraId id, Camera& camera);
-  void discard_keyframe_cache(CameraId id, Camera& camera);
+  // Whether the subscription at the peers omits blocks that a subscriber at `position` needs.
+  [[nodiscard]] static bool lacks_blocks(MonotonicTime now, const Camera& camera, BlockId position);
+  void restart_upstream(CameraId id, Camera& camera);
   void recover_block(MonotonicTime now, Camera& camera, const LiveBlock& block);
   void forward_block(MonotonicTime now, Camera& camera, const LiveBlock& block);
   void add_frame(MonotonicTime now, Camera& camera, const LiveFrame& frame);

@@ -107,6 +107,7 @@ void Subscriber::offer_block(MonotonicTime now, const LiveBlock& block) {
     if (cursor.next_block == BlockId{} && subscription.kind == Kind::kStreams && !is_peer())
       send_stream_start(subscription.id, block);
     cursor.next_block = header.id.get_successor();
+    offered_bytes_.add_value(now, static_cast<double>(block.block.media.size()));
     if (header.stream == StreamKind::kMain) {
       subscription.stall_cause.reset();
       subscription.frame_timeout_time = kDistantPast;
@@ -307,6 +308,7 @@ void Subscriber::dispatch_block(MonotonicTime now, Subscription& subscription, L
     if (is_expired) drop_time_ = now;
     is_skipping = true;
     ++counters_.skipped_block_count;
+    counters_.skipped_peer_block_count += is_peer() ? 1 : 0;
     return;
   }
   if (std::exchange(is_skipping, false)) live.gap_cause = GapCause::kSlowConnection;

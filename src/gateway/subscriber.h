@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/clock_bound.h"
+#include "core/decaying_sum.h"
 #include "gateway/round_trip_window.h"
 #include "gateway/stream_buffer.h"
 #include "gateway/viewer_budget.h"
@@ -19,6 +20,7 @@ struct SubscriberCounters {
   std::uint64_t acked_bytes = 0;
   // Not sent because the subscriber read too slowly.
   std::uint64_t skipped_block_count = 0;
+  std::uint64_t skipped_peer_block_count = 0;
 };
 
 // The sending side of a connection to a viewer or a peer. Unacked bytes are limited to what the subscriber has lately
@@ -117,6 +119,10 @@ class Subscriber {
   [[nodiscard]] std::uint64_t get_recent_bytes() const {
     return has_clock() ? acked_bytes_ - ack_history_.front().acked_bytes : 0;
   }
+  // In the last second, or zero without a subscription.
+  [[nodiscard]] double get_offered_bytes(MonotonicTime now) const {
+    return subscriptions_.empty() ? 0 : offered_bytes_.get_sum(now);
+  }
   [[nodiscard]] bool has_queue() const { return !queue_.empty() || !first_picture_queue_.empty(); }
   // Whether the first heartbeat has arrived.
   [[nodiscard]] bool has_clock() const { return !ack_history_.empty(); }
@@ -176,6 +182,7 @@ class Subscriber {
   bool has_reported_delay_ = false;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t acked_bytes_ = 0;
+  DecayingSum offered_bytes_{1s};
   std::deque<AckSample> ack_history_;
   WindowFloor window_floor_;
   RoundTripWindow round_trip_window_;

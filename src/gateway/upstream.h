@@ -26,6 +26,7 @@ struct Upstream {
   std::optional<GatewayId> relay;
   // Earlier blocks are not requested.
   PerStream<BlockId> first_blocks;
+  MonotonicTime takeover_time = kDistantPast;
 };
 
 // Chooses the peers that a camera is fetched from: a viewer gateway (see distribution.h), or else its sources, or for a

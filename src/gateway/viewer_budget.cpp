@@ -104,6 +104,7 @@ void ViewerBudget::continue_episode(MonotonicTime now, double archive_rate, doub
     if (!capacity_ && viewer_rate <= kMinSubscriberShare * (archive_rate + subscriber_rate)) return;
     episode = {.subscriber_rate = subscriber_rate, .archive_rate = archive_rate};
     if (!capacity_) {
+      ++limit_count_;
       log_warning_(fmt::format("saving is delayed: limiting the viewers' {:.1f} Mbit/s", subscriber_rate * 8e-6));
     }
   }
@@ -125,6 +126,11 @@ void ViewerBudget::continue_episode(MonotonicTime now, double archive_rate, doub
   }
   backoff_.record_failure(now);
   remove_limit("that did not speed up saving");
+}
+
+void ViewerBudget::visit_metrics(const MetricVisitor& visitor) const {
+  visitor("uplink_viewers_limited", is_limiting() ? 1 : 0);
+  visitor("uplink_viewer_limits_total", static_cast<double>(limit_count_));
 }
 
 void ViewerBudget::remove_limit(std::string_view reason) {

@@ -16,7 +16,7 @@ class ViewerBudget {
   struct Sample {
     // As StoreTraffic::queue_delay.
     Duration archive_queue_delay{};
-    // As ConnectionTable::compute_queue_delay().
+    // As DelayMonitor::get_subscriber_link_delay().
     Duration subscriber_queue_delay{};
     // Since boot: the live video that is to be saved, and what has been delivered.
     std::uint64_t live_bytes = 0;
@@ -51,6 +51,7 @@ class ViewerBudget {
   [[nodiscard]] bool is_draining_backlog(MonotonicTime now) const;
   // Whether the copies queue, but may yet get what the subscribers use.
   [[nodiscard]] bool is_making_room() const;
+  void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
   // Consecutive intervals in which copies queue. Rates are in bytes per second.
@@ -74,6 +75,7 @@ class ViewerBudget {
   double carriable_share_ = 0;
   double mean_total_rate_ = 0;
   double link_rate_ = 0;
+  std::uint64_t limit_count_ = 0;
   bool are_subscribers_delayed_ = false;
   double token_bytes_ = 0;
   MonotonicTime refill_time_ = kDistantPast;

@@ -329,7 +329,7 @@ TEST(HealthyPeerLink, PausesOfAGatewayOpenNoTunnel) {
   }
 }
 
-TEST(HealthyPeerLink, TunnelThatOvertakesAHeartbeatAfterAPauseDoesNotLast) {
+TEST(HealthyPeerLink, ProbeThatOvertakesAHeartbeatAfterAPauseOpensNoTunnelUnlessTheLinkStaysSilent) {
   for (const GatewayId gateway : {0, 1}) {
     TestCluster cluster(2);
     cluster.run_for(2s);
@@ -339,10 +339,13 @@ TEST(HealthyPeerLink, TunnelThatOvertakesAHeartbeatAfterAPauseDoesNotLast) {
       cluster.run_for(400ms);
       cluster.get_status(gateway).is_running = true;
       cluster.run_for(200ms);
+      ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0) << "gateway " << gateway;
+      cluster.run_for(500ms);
       ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 1) << "gateway " << gateway;
       cluster.get_partitioned_peers(0).clear();
       cluster.run_for(2s);
       ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0) << "gateway " << gateway;
+      cluster.run_for(2s);
     }
   }
 }

@@ -35,6 +35,8 @@ struct DistantGateway final : WiredNetwork, PeerRouter::Listener {
   void handle_refusal(MonotonicTime /*now*/) override {}
   [[nodiscard]] bool is_member(GatewayId /*gateway*/) const override { return true; }
   [[nodiscard]] bool is_suspect(GatewayId /*gateway*/) const override { return true; }
+  [[nodiscard]] bool has_slow_end(GatewayId /*gateway*/) const override { return false; }
+  [[nodiscard]] bool have_radios(GatewayId /*gateway*/) const override { return true; }
 
   NodeId peer;
   PeerRouter router;

@@ -11,7 +11,7 @@ constexpr std::size_t kLossExampleCount = 20;
 // A violation's example traces the blocks that were captured from this long before it until this long after.
 constexpr Duration kTraceLead = 3500ms;
 constexpr Duration kTraceLength = 5s;
-constexpr std::array<std::string_view, 4> kWiredCounterPrefixes = {"subscriber_", "peer_", "uplink_", "archive_"};
+constexpr std::array<std::string_view, 5> kWiredCounterPrefixes = {"host_", "subscriber_", "peer_", "uplink_", "archive_"};
 
 // The missing range that covers `block`, or else the last stall notice before it. Null if there is neither.
 const ViewerEvent* find_notice(std::span<const ViewerEvent> events, const BlockHistory& block) {
