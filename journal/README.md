@@ -10,7 +10,7 @@ findings of independent tests.
 | Overload | [Allocating rates](rate-allocation.md), [price, drops and shedding](congestion.md), [resuming and failover](shedding.md), [pictures in severe overload](severe-overload.md) |
 | Coding | [The fountain code](fountain-code.md), [redundancy](redundancy.md), [block length](block-length.md), [the loss sweep](loss-sweep.md) |
 | Cameras | [Ingest](ingest.md), [dates](dates.md), [the spool's size](spool-size.md), [steering](steering.md), [patrol](patrol.md) |
-| Gateways and viewers | [Serving viewers](gateway.md), [slow connections](slow-connections.md), [one copy per uplink](uplink.md), [one path estimator](path-estimator.md), [the HTTP server](http.md), [a crowd](gateway-overload.md), [one muxer per camera](live-ts.md), [ten times the region](wired-scale.md), [the console](console.md), [incidents and links](incidents.md) |
+| Gateways and viewers | [Serving viewers](gateway.md), [slow connections](slow-connections.md), [one copy per uplink](uplink.md), [one path estimator](path-estimator.md), [slow hosts](slow-hosts.md), [the HTTP server](http.md), [a crowd](gateway-overload.md), [one muxer per camera](live-ts.md), [ten times the region](wired-scale.md), [the console](console.md), [incidents and links](incidents.md) |
 | Archive | [Quorum, repair and retention](archive.md), [holds and placement](archive-holds.md), [hard disks](hard-disks.md) |
 | Operation | [Deployment](deployment.md), [the control channel](control-channel.md), [desired state and releases](desired-state.md), [power](power.md), [terrain](terrain.md), [the process runtime](runtime.md), [late wake-ups](late-wakeups.md) |
 | Test bed | [The simulator](simulator.md), [a strict radio model](strict-testbed.md), [real radios](real-radios.md), [the capacity limit](capacity-limit.md), [the checker](history-checker.md), [fault testing](fault-testing.md) |

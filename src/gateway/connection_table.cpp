@@ -98,7 +98,10 @@ bool ConnectionTable::dispatch_message(MonotonicTime now, Connection& connection
 bool ConnectionTable::handle_content(MonotonicTime now, Connection& connection, const ClientHeartbeat& heartbeat) {
   Subscriber& subscriber = connection.subscriber;
   const bool is_first = !subscriber.has_clock();
+  const std::uint64_t earlier_acked_bytes = counters_.acked_bytes;
   if (!subscriber.handle_heartbeat(now, heartbeat)) return false;
+  if (subscriber.is_peer() && !services_.monitor.get_health(subscriber.get_node().index).has_radio)
+    feed_bytes_ += counters_.acked_bytes - earlier_acked_bytes;
   if (connection.archive_proxy.has_waiting_request()) update_reply_budget(now, connection);
   if (is_first && subscriber.is_peer()) {
     queue_updates(now, connection, services_.directory.make_initial_updates(services_.hub));

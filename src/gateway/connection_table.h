@@ -52,6 +52,8 @@ class ConnectionTable {
 
   [[nodiscard]] std::vector<DelayMonitor::Connection> list_delays(MonotonicTime now) const;
   [[nodiscard]] std::uint64_t get_acked_bytes() const { return counters_.acked_bytes; }
+  // The part of those that viewer gateways have acked.
+  [[nodiscard]] std::uint64_t get_feed_bytes() const { return feed_bytes_; }
   [[nodiscard]] int count_viewers() const;
   void visit_metrics(const MetricVisitor& visitor) const;
 
@@ -103,6 +105,7 @@ class ConnectionTable {
   std::size_t waiting_subscription_count_ = 0;
   ReplyBudget reply_budget_;
   SubscriberCounters counters_;
+  std::uint64_t feed_bytes_ = 0;
   std::uint64_t malformed_count_ = 0;
   std::uint64_t timeout_count_ = 0;
   std::uint64_t peer_block_count_ = 0;

@@ -39,7 +39,8 @@ class Directory {
                               bool is_complete);
   // The first block of a subscription that starts within a GOP, whose subscribers have had the earlier ones.
   void record_takeover(const BlockHeader& header) {
-    cameras_[header.camera].chains[header.stream].add_block(kDistantPast, BlockId::from_number(header.id.to_number() - 1), /*is_keyframe=*/true);
+    cameras_[header.camera].chains[header.stream].add_block(
+        kDistantPast, BlockId::from_number(header.id.to_number() - 1), /*is_keyframe=*/true);
   }
   // An early frame of the main stream, from any gateway. If it is decodable, the camera is live until `timeout_time`.
   void record_frame(const BlockHeader& header, MonotonicTime timeout_time);

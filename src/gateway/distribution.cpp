@@ -53,7 +53,7 @@ std::optional<GatewayId> choose_distributor(GatewayId self, Position own_positio
     const double variate = -std::log1p(-std::ldexp(static_cast<double>(mix_seed(camera, gateway.id) >> 11), -53));
     return std::tuple(gateway.is_cut_off, gateway.work_share == 0,
                       std::floor(measure_distance_m(gateway.position, source_position) / kSiteRadiusM),
-gateway.work_share == 0 ? variate : variate / gateway.work_share);
+                      gateway.work_share == 0 ? variate : variate / gateway.work_share);
   };
   const ViewerGateway* first = nullptr;
   const ViewerGateway* first_in_site = nullptr;

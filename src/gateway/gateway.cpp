@@ -298,9 +298,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
   void update_uplink(MonotonicTime now) {
     if (now >= next_offload_time_) {
       next_offload_time_ = now + ViewerOffload::kInterval;
-      hub.update_offload(
-          now, monitor.is_interrupted(now) ? 0us : delays.get_viewer_link_delay(),
-          budget.get_link_rate());
+      hub.update_offload(now, monitor.is_interrupted(now) ? 0us : delays.get_viewer_link_delay(),
+                         budget.get_link_rate());
       budget.set_relief_end_time(
           std::max(hub.get_offload().get_relief_end_time(), uplink.get_camera_offload().get_relief_end_time()));
     }
@@ -309,10 +308,10 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     const Duration subscriber_delay = delays.get_subscriber_link_delay();
     budget.poll(now, {monitor.is_interrupted(now) ? 0us : archive_delay, subscriber_delay,
                       live_bytes_ + traffic.carried_bytes, traffic.delivered_bytes, connections.get_acked_bytes(),
-                      carriable_bytes_, monitor.is_interrupted(now)});
+                      carriable_bytes_, monitor.is_interrupted(now), connections.get_feed_bytes()});
     archive->set_store_rate_limit(now, budget.get_archive_limit(now));
-    uplink.set_link_busy(std::max(archive_delay, subscriber_delay) >= kBusyLinkDelay &&
-                         !budget.is_making_room() && !budget.is_draining_backlog(now));
+    uplink.set_link_busy(std::max(archive_delay, subscriber_delay) >= kBusyLinkDelay && !budget.is_making_room() &&
+                         !budget.is_draining_backlog(now));
     // Without viewer gateways, a watched camera crosses the link at least twice, and saving alone may keep up.
     const std::optional<double> copy_count = hub.get_offload().get_min_copy_count();
     const bool is_shared = archive_delay >= kBusyLinkDelay && subscriber_delay >= kStarvedSubscriberDelay;

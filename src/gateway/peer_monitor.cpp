@@ -67,7 +67,8 @@ void PeerMonitor::record_input(MonotonicTime now, NodeId node) {
 
 void PeerMonitor::record_heartbeat(MonotonicTime now, GatewayId gateway, const GatewayHealth& health, Duration age) {
   Peer& peer = peers_[gateway];
-  const bool has_changed = !std::exchange(peer.is_connected, true) || peer.health.own_delay.relief_level != health.own_delay.relief_level;
+  const bool has_changed =
+      !std::exchange(peer.is_connected, true) || peer.health.own_delay.relief_level != health.own_delay.relief_level;
   peer.health = health;
   peer.inbound_path.add_sample(now, age);
   if (has_changed) update_viewer_gateways();
@@ -87,11 +88,13 @@ void PeerMonitor::set_own_delay(OwnDelay delay) {
 
 void PeerMonitor::update_viewer_gateways() {
   viewer_gateways_.clear();
-  if (!has_radio_) viewer_gateways_.push_back({.id = self_, .position = position_, .relief_level = own_delay_.relief_level});
+  if (!has_radio_)
+    viewer_gateways_.push_back({.id = self_, .position = position_, .relief_level = own_delay_.relief_level});
   for (GatewayId gateway = 0; gateway < peers_.size(); ++gateway) {
     const GatewayHealth& health = peers_[gateway].health;
     if (peers_[gateway].is_connected && !health.has_radio)
-      viewer_gateways_.push_back({.id = gateway, .position = health.position, .relief_level = health.own_delay.relief_level});
+      viewer_gateways_.push_back(
+          {.id = gateway, .position = health.position, .relief_level = health.own_delay.relief_level});
   }
   assign_work_shares(viewer_gateways_);
   const double share = has_radio_ ? 1 : viewer_gateways_.front().work_share;
@@ -276,7 +279,8 @@ std::optional<GatewayId> PeerMonitor::find_distributor(CameraId camera, std::opt
   return choose_distributor(self_, position_, camera, source_position, gateways);
 }
 
-std::optional<GatewayId> PeerMonitor::find_substitute(CameraId camera, std::optional<GatewayId> source, bool is_popular) const {
+std::optional<GatewayId> PeerMonitor::find_substitute(CameraId camera, std::optional<GatewayId> source,
+                                                      bool is_popular) const {
   const std::uint64_t hash = mix_seed(self_, camera);
   if (Random(hash).draw_unit() < work_share_) return std::nullopt;
   const auto distributor = find_distributor(is_popular ? static_cast<CameraId>(hash) : camera, source);

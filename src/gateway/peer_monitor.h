@@ -70,7 +70,8 @@ class PeerMonitor {
   [[nodiscard]] std::optional<GatewayId> find_distributor(CameraId camera, std::optional<GatewayId> source) const;
   // Where a slow viewer gateway sends the viewers of `camera`: the gateway of its site that has the video anyway.
   // Most have that of a camera that `is_popular`, so each slow gateway then chooses another.
-  [[nodiscard]] std::optional<GatewayId> find_substitute(CameraId camera, std::optional<GatewayId> source, bool is_popular) const;
+  [[nodiscard]] std::optional<GatewayId> find_substitute(CameraId camera, std::optional<GatewayId> source,
+                                                         bool is_popular) const;
   // Whether `gateway` is a peer that is unreachable or has lost its radio.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
   // The peers with a working radio that have been heard in the last seconds, however badly the link works.

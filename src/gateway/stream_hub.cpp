@@ -205,7 +205,8 @@ void StreamHub::handle_peer_media(MonotonicTime now, GatewayId peer, const Strea
   const auto entry = cameras_.find(header.camera);
   if (entry == cameras_.end() || !entry->second.upstream || entry->second.upstream->id != message.subscription) return;
   Camera& camera = entry->second;
-  if (header.id != BlockId{} && header.id == camera.upstream->first_blocks[header.stream]) directory_.record_takeover(header);
+  if (header.id != BlockId{} && header.id == camera.upstream->first_blocks[header.stream])
+    directory_.record_takeover(header);
   LiveBlock live{message.block, message.earliest_capture_time, now - message.min_age, message.gap_cause};
   live.gap_cause = translate_gap_cause(now, peer, message.gap_cause);
   if (!message.is_complete) return add_frame(now, camera, {std::move(live), message.offset, message.capture_offset});

@@ -28,8 +28,6 @@ constexpr double kBacklogFactor = 1.3;
 // Of the video that viewer gateways pass on, while that is delayed. Each block that they miss crosses the link twice.
 constexpr double kMinBacklogShare = 0.05;
 constexpr double kMinCarriedShare = 0.5;
-// Their rate in one interval, with substreams and keyframes, over its mean.
-constexpr double kMaxCarrierFactor = 1.5;
 // The capacity grows by this share, times the intervals since the last episode: 7% after 2 s, and twofold after 6 s.
 constexpr double kProbeAcceleration = 0.0015;
 // By then, what the subscribers had in flight has left the link.
@@ -84,7 +82,8 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   const double reserved_rate = (is_delayed ? kDrainFactor : 1) * mean_live_rate_;
   if (is_delayed && now >= archive_limit_end_time_ && archive_rate < kMinProgressFactor * mean_live_rate_ &&
       !backoff_.is_waiting(now))
-    return continue_episode(now, archive_rate, subscriber_rate);
+    return continue_episode(now, archive_rate, subscriber_rate,
+                            static_cast<double>(sample.feed_bytes - start.feed_bytes) / elapsed_s);
   episode_ = {};
   if (!capacity_) return;
   // The copies no longer queue, so a limit that leaves so little may be out of date. If not, the next episode restores
@@ -96,11 +95,11 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   if (calm_interval_count_ * kInterval > 10s && limit_ > 2 * subscriber_rate) remove_limit("the wired link has room");
 }
 
-void ViewerBudget::continue_episode(MonotonicTime now, double archive_rate, double subscriber_rate) {
+void ViewerBudget::continue_episode(MonotonicTime now, double archive_rate, double subscriber_rate, double feed_rate) {
   Episode& episode = episode_;
   if (episode.interval_count == 0) {
     // What viewer gateways get is the archive's copy too, and a limit would free none of it.
-    const double viewer_rate = subscriber_rate - kMaxCarrierFactor * carriable_share_ * mean_live_rate_;
+    const double viewer_rate = subscriber_rate - feed_rate;
     if (!capacity_ && viewer_rate <= kMinSubscriberShare * (archive_rate + subscriber_rate)) return;
     episode = {.subscriber_rate = subscriber_rate, .archive_rate = archive_rate};
     if (!capacity_) {

@@ -26,6 +26,8 @@ class ViewerBudget {
     std::uint64_t carriable_bytes = 0;
     // As PeerMonitor::is_interrupted().
     bool is_interrupted = false;
+    // The part of `subscriber_bytes` that went to viewer gateways.
+    std::uint64_t feed_bytes = 0;
   };
 
   explicit ViewerBudget(const NodeContext& context) : log_warning_(context.log_warning) {}
@@ -62,7 +64,7 @@ class ViewerBudget {
     bool is_shared = false;
   };
 
-  void continue_episode(MonotonicTime now, double archive_rate, double subscriber_rate);
+  void continue_episode(MonotonicTime now, double archive_rate, double subscriber_rate, double feed_rate);
   void remove_limit(std::string_view reason);
 
   std::function<void(std::string_view)> log_warning_;

@@ -239,6 +239,20 @@ TEST_F(ReportTest, ExplainsEachUndeliveredBlock) {
       {"no_epoch": 0, "shed": 1, "never_decoded": 1, "late": 1, "overtaken": 1, "lost_after_decoding": 1}}})"_json);
 }
 
+TEST_F(ReportTest, LocatesLossesAfterDecodingAndTracesViolations) {
+  lose_blocks(kSecondRecorder, 0, 8, 15);
+  lose_blocks(kFirstRecorder, 0, 8, 8);
+  update_events({{"event", "missing"}, {"camera", 0}}, {{"cause", "congestion"}, {"gateway", 7}});
+  expect_fields(R"({"diagnosis": {
+      "lost_after_decoding": {"by_cause": {"congestion": 9}, "blocks_lost_by_any_viewer": 8, "blocks_lost_by_all_viewers": 1},
+      "gateways": [{"gateway": 0, "undelivered_as_decoder": {"lost_after_decoding": 9}},
+                   {"gateway": 7, "lost_as_server": {"congestion": 9}}]}})"_json);
+  const json diagnosis = write_report(write_history(), {}).at("diagnosis");
+  EXPECT_THAT(
+      diagnosis["violation_examples"]["slow_reroute"][0]["blocks"][4].get<std::string>(),
+      testing::ContainsRegex("decoded by gateway 0 .1100 ms; viewer 60: delivered .*61: congestion .* at gateway 7"));
+}
+
 TEST_F(ReportTest, SplitsTheTimeIntoPhasesAndExplainsTheLastCamera) {
   add_camera(2);
   add_subscription(5, 0, 0s, 0, kBlockCount - 1);

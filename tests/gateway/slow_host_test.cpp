@@ -62,7 +62,8 @@ class SlowHost : public ::testing::Test {
 
   double sum_metric(std::string_view name) {
     double sum = 0;
-    for (GatewayId gateway = 0; gateway < kGatewayCount; ++gateway) sum += get_metric(cluster.get_gateway(gateway), name);
+    for (GatewayId gateway = 0; gateway < kGatewayCount; ++gateway)
+      sum += get_metric(cluster.get_gateway(gateway), name);
     return sum;
   }
 

@@ -206,6 +206,13 @@ TEST(Faults, PauseBuffersFramesUntilTheResume) {
   EXPECT_TRUE(logs[kArchive].disconnect_times.empty());
 }
 
+TEST(Faults, StealTimeDefersInputUntilAStallOrTheFaultEnds) {
+  ProbeLogs logs = run_with_fault("steal", kGateway, "share = 0.99\nburst_ms = [100, 100]");
+  EXPECT_EQ(logs[kGateway].frame_times.size(), 100);
+  EXPECT_GE(std::ranges::max(logs[kGateway].frame_ages), 90ms);
+  EXPECT_LT(logs[kGateway].frame_ages.back(), 1ms);
+}
+
 TEST(Faults, SlowCpuDelaysInputAndOutputByItsCosts) {
   // The camera's poll at 310 ms starts after the wake-up, and its frame leaves 3 ms after that.
   ProbeLogs logs = run_with_fault("slow_cpu", kCamera, "wakeup_us = 1500\nframe_us = 3000");

@@ -11,7 +11,8 @@ constexpr std::size_t kLossExampleCount = 20;
 // A violation's example traces the blocks that were captured from this long before it until this long after.
 constexpr Duration kTraceLead = 3500ms;
 constexpr Duration kTraceLength = 5s;
-constexpr std::array<std::string_view, 5> kWiredCounterPrefixes = {"host_", "subscriber_", "peer_", "uplink_", "archive_"};
+constexpr std::array<std::string_view, 5> kWiredCounterPrefixes = {"host_", "subscriber_", "peer_", "uplink_",
+                                                                   "archive_"};
 
 // The missing range that covers `block`, or else the last stall notice before it. Null if there is neither.
 const ViewerEvent* find_notice(std::span<const ViewerEvent> events, const BlockHistory& block) {
@@ -30,9 +31,9 @@ std::string trace_block(const History& history, const StreamHistory& stream, con
   const auto format_delay = [&](Time time) {
     return fmt::format("{:+.0f} ms", to_milliseconds(time - block.capture.time));
   };
-  std::string text = fmt::format("block {} at {:.2f} s{}{}", block.number,
-                                 to_seconds(block.capture.time - history.interval.start),
-                                 block.capture.is_keyframe ? ", keyframe" : "", block.is_shed ? ", shed" : "");
+  std::string text =
+      fmt::format("block {} at {:.2f} s{}{}", block.number, to_seconds(block.capture.time - history.interval.start),
+                  block.capture.is_keyframe ? ", keyframe" : "", block.is_shed ? ", shed" : "");
   for (const NodeEvent& decode : block.decoded)
     text += fmt::format("; decoded by gateway {} {}", decode.index, format_delay(decode.time));
   for (const std::uint32_t viewer : history.recording_viewers) {
@@ -40,7 +41,8 @@ std::string trace_block(const History& history, const StreamHistory& stream, con
     text += fmt::format("; viewer {}:", viewer);
     for (const ViewerEvent& event : events) {
       if (event.block != block.number || (event.kind != Kind::kDelivered && event.kind != Kind::kRecovered)) continue;
-      text += fmt::format(" {} {}", event.kind == Kind::kDelivered ? "delivered" : "recovered", format_delay(event.time));
+      text +=
+          fmt::format(" {} {}", event.kind == Kind::kDelivered ? "delivered" : "recovered", format_delay(event.time));
     }
     if (const ViewerEvent* notice = find_notice(events, block)) {
       text += fmt::format(" {} {}", notice->cause, format_delay(notice->time));
@@ -134,7 +136,8 @@ Json diagnose_wired_side(const History& history, std::span<const RecordingFigure
     common_count += viewer_count == recordings.size() ? 1 : 0;
     if (index++ * kLossExampleCount < examples.size() * viewer_counts.size()) continue;
     const auto [camera, block] = key;
-    examples.push_back(fmt::format("camera {}, {}", camera, trace_block(history, history.cameras.at(camera).main, *block)));
+    examples.push_back(
+        fmt::format("camera {}, {}", camera, trace_block(history, history.cameras.at(camera).main, *block)));
   }
   return {{kLostAfterDecoding,
            {{"by_cause", cause_counts},

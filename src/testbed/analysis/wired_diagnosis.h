@@ -1,4 +1,5 @@
-// The part of the report's `diagnosis` that locates faults of the wired side, for runs whose history is too large to keep.
+// The part of the report's `diagnosis` that locates faults of the wired side, for runs whose history is too large to
+// keep.
 #pragma once
 
 #include "testbed/analysis/figures.h"

@@ -3,8 +3,8 @@
 #include <array>
 #include <cmath>
 
-#include "testbed/model/seeds.h"
 #include "core/units.h"
+#include "testbed/model/seeds.h"
 
 namespace ridgeline {
 

@@ -96,10 +96,11 @@ std::optional<std::string> run_campaign_seed(std::uint64_t seed, const std::file
   for (const auto generate_scenario : {generate_campaign_scenario, generate_sparse_scenario, generate_radio_scenario}) {
     if (auto failure = run_campaign_scenario(generate_scenario(seed), output_directory)) return failure;
   }
-  if (seed % 4 == 3) {
-    if (auto failure = run_campaign_scenario(generate_shortage_scenario(seed), output_directory)) return failure;
+  if (seed % 2 == 1) {
+    const auto generate_scenario = seed % 4 == 3 ? generate_shortage_scenario : generate_steal_scenario;
+    if (auto failure = run_campaign_scenario(generate_scenario(seed), output_directory)) return failure;
+    return run_campaign_scenario(generate_uplink_scenario(seed), output_directory);
   }
-  if (seed % 2 == 1) return run_campaign_scenario(generate_uplink_scenario(seed), output_directory);
   if (seed % 4 == 2) return run_campaign_scenario(generate_disk_scenario(seed), output_directory);
   return run_campaign_scenario(generate_membership_scenario(seed), output_directory);
 }

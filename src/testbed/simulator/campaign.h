@@ -26,6 +26,8 @@ std::string generate_radio_scenario(std::uint64_t seed);
 std::string generate_uplink_scenario(std::uint64_t seed);
 // The dense map with more cameras, and a wired link that becomes too slow for them.
 std::string generate_shortage_scenario(std::uint64_t seed);
+// Wired nodes whose hosts stall in bursts.
+std::string generate_steal_scenario(std::uint64_t seed);
 
 // Writes `text` to OUTPUT_DIRECTORY/scenario.toml and simulates it there, on the calling thread.
 // Returns what is wrong with the run, if anything. Throws what run_simulation() throws.

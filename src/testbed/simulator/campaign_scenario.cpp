@@ -155,6 +155,29 @@ class ScenarioGenerator {
       append_transient_event(choose({"kill", "power_loss", "pause"}), "archive:0");
   }
 
+  // The hosts of some wired nodes stall in bursts, and a viewer gateway's link may be too slow for its viewers.
+  void append_steal_scenario() {
+    viewer_gateway_count_ = choose({0, 2, 3, 5});
+    append_dense_topology();
+    append_fifo_radio();
+    append_workload();
+    append("\n[wired]\ndelay_ms = {}\n", choose({0, 0, 5, 20}));
+    const int gateway_count = gateway_count_ + viewer_gateway_count_;
+    for (int count = draw_integer(1, 5); count > 0; --count) {
+      const std::string target =
+          random_.draw_bernoulli(0.7) ? draw_node("gateway", gateway_count) : draw_node("archive", archive_count_);
+      const double start_s = random_.draw_uniform(0, kDurationS / 2);
+      append_event("steal", target, start_s, random_.draw_uniform(3, kDurationS - start_s));
+      append("share = {}\n", choose({0.2, 0.5, 0.7}));
+      append("burst_ms = {}\n", choose({"[2, 50]", "[50, 400]", "[50, 1000]"}));
+    }
+    if (viewer_gateway_count_ > 0 && random_.draw_bernoulli(0.5)) {
+      append_transient_event("throttle_wired", fmt::format("gateway:{}", gateway_count_));
+      append("rate_mbit_s = {}\n", choose({1.0, 3.0}));
+    }
+    if (random_.draw_bernoulli(0.5)) append_transient_event(choose({"kill", "power_loss"}), "archive:0");
+  }
+
   std::string take_text() { return fmt::format("drain_s = {}\n{}", drain_s_, text_); }
 
  private:
@@ -523,6 +546,12 @@ std::string generate_uplink_scenario(std::uint64_t seed) {
 std::string generate_shortage_scenario(std::uint64_t seed) {
   ScenarioGenerator generator(seed, SeedStream::kUplinkCampaign, to_seconds(kRecoveryDrain));
   generator.append_shortage_scenario();
+  return generator.take_text();
+}
+
+std::string generate_steal_scenario(std::uint64_t seed) {
+  ScenarioGenerator generator(seed, SeedStream::kStealCampaign, to_seconds(kRecoveryDrain));
+  generator.append_steal_scenario();
   return generator.take_text();
 }
 

@@ -14,8 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceConnection, speed, buffer_duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceConditions, bitrate_factor, connection)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StealSettings, share, burst)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeFaults, is_down, is_paused, is_radio_isolated, is_wired_isolated,
-                                   has_one_way_links, is_focused, rate_factor, throttle_end_time, source,
-                                   steal, clock_offset)
+                                   has_one_way_links, is_focused, rate_factor, throttle_end_time, source, steal,
+                                   clock_offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultOrder, phase, action, event_index, faults)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOrders, run_id, phase, start_time, start_utc, first_fault_index, faults, error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeId, role, index)

@@ -20,7 +20,8 @@ class ViewerRecorder {
   void record_recovered(const Block& block);
   void record_primed(const Block& block);
   // An empty `last` makes it a stall notice.
-  void record_missing(CameraId camera, StreamKind stream, BlockId first, std::optional<BlockId> last, GapCause cause, std::optional<GatewayId> gateway);
+  void record_missing(CameraId camera, StreamKind stream, BlockId first, std::optional<BlockId> last, GapCause cause,
+                      std::optional<GatewayId> gateway);
   void record_read_back(const Block& block) { writer_.write_read_back(clock_.get_testbed_time(), block); }
 
   // Writes the early frames that no event has followed for kLiveDeadline.
