@@ -330,6 +330,9 @@ paths:
                       Footage with too many holes to list; request a shorter range for them. These spans are in
                       `unavailable` too, and never in `spans`. Empty unless `complete`.
                     allOf: [{$ref: "#/components/schemas/Spans"}]
+                  reserve:
+                    description: The times outside `spans` at which the camera was in reserve mode, within the last 60 days.
+                    allOf: [{$ref: "#/components/schemas/Spans"}]
                   estimated_dates:
                     description: The footage whose camera could not learn the time of its capture to within 1 s.
                     allOf: [{$ref: "#/components/schemas/Spans"}]
@@ -1471,11 +1474,16 @@ components:
           type: string
           nullable: true
           enum: [radio_loss, congestion, camera_silent, no_route, source_damaged, gateway_failover, waiting_for_keyframe,
-                 login_rejected, source_late, null]
+                 login_rejected, source_late, reserve, reserve_waking, null]
+        reserve_fault:
+          type: string
+          nullable: true
+          description: Why the node keeps its camera on, whatever its battery.
+          enum: [hook_failed, boot_timeout, battery_unreadable, node_restarted, null]
         reduced_quality_cause: {type: string, nullable: true, description: Why only the substream arrives; as stall_cause.}
         has_substream: {type: boolean}
         age_unverified: {type: boolean, description: 'The video source states no clock, so the picture may be older than its age says.'}
-        last_picture: {type: string, format: date-time, nullable: true}
+        last_picture: {type: string, format: date-time, nullable: true, description: 'In reserve mode, the newest still.'}
         last_picture_age_ms: {type: number, nullable: true}
         gateway: {type: integer, nullable: true, description: The gateway that the camera last sent to.}
         route: {type: array, items: {$ref: "#/components/schemas/Node"}, description: The last known relays from the camera on.}

@@ -23,6 +23,8 @@ export interface ScanOptions {
 interface Camera {
   id: number;
   live: boolean;
+  stall_cause: string | null;
+  last_picture: string | null;
   steering: { patrol: string } | null;
 }
 
@@ -62,7 +64,7 @@ export class CameraScanner {
     const { body } = await this.client.sendRequest("cameras");
     const { cameras } = JSON.parse(body.toString()) as { cameras: Camera[] };
     const own = cameras.filter(({ id }) => id % shardCount === shardIndex);
-    const remaining = own.filter(({ live }) => live).values();
+    const remaining = own.filter(({ live, stall_cause }) => live || stall_cause === "reserve").values();
     let analyzedCount = 0;
     const scanRemaining = async (): Promise<void> => {
       for (const camera of remaining) {
@@ -77,7 +79,8 @@ export class CameraScanner {
     if (analyzedCount > 0) await this.sendReport();
   }
 
-  private async scanCamera({ id, steering }: Camera): Promise<void> {
+  private async scanCamera({ id, live, last_picture: stillTime, steering }: Camera): Promise<void> {
+    if (!live) return this.scanStill(id, stillTime);
     if (steering?.patrol !== "touring") return this.scanPicture(id, `snapshot.jpg?width=${this.model.input.width}`);
     // Snapshots at a fixed interval could miss the same stops in every tour.
     const { body } = await this.client.sendRequest(`cameras/${id}/patrol`);
@@ -90,6 +93,13 @@ export class CameraScanner {
       });
     }
     this.scannedVisits.set(id, visits);
+  }
+
+  /** Each still of a camera in reserve mode is analyzed once. One that the archive lacks fails, and is tried again. */
+  private async scanStill(camera: number, time: string | null): Promise<void> {
+    if (time === null || this.scannedVisits.get(camera)?.includes(time)) return;
+    await this.scanPicture(camera, `snapshot.jpg?width=${this.model.input.width}&at=${time}`);
+    this.scannedVisits.set(camera, [time]);
   }
 
   private async scanPicture(camera: number, path: string): Promise<void> {

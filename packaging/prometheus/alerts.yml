@@ -7,10 +7,23 @@ groups:
         expr: |
           max by (camera, site_id, name) (ridgeline_camera_info)
             and on (camera) max by (camera) (ridgeline_camera_live) == 0
+            unless on (camera) ridgeline_camera_reserve == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No video arrives from camera {{ or $labels.site_id $labels.camera }} ({{ $labels.name }})."
+      - alert: RidgelineCameraInReserve
+        expr: max by (camera, site_id) (ridgeline_camera_reserve) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Camera {{ or $labels.site_id $labels.camera }} takes only stills, because its battery is low."
+      - alert: RidgelineReserveFailing
+        expr: max by (camera, site_id, fault) (ridgeline_camera_reserve_fault) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Camera {{ or $labels.site_id $labels.camera }} cannot save power: {{ $labels.fault }}."
       - alert: RidgelineCameraBacklog
         expr: max by (camera, site_id) (ridgeline_camera_unsaved_bytes) > 100e6
         for: 10m

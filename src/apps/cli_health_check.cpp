@@ -68,7 +68,8 @@ std::vector<std::string> wait_for_cameras(const std::filesystem::path& endpoints
     if (cameras.is_null()) continue;
     std::map<CameraId, std::string> remaining_causes;
     for (const Json& camera : cameras) {
-      if (camera.at("live") == false && causes.contains(camera.at("id")))
+      // A camera that has entered reserve mode has had video since its node's start.
+      if (camera.at("live") == false && camera.at("stall_cause") != "reserve" && causes.contains(camera.at("id")))
         remaining_causes[camera.at("id")] = camera.at("stall_cause");
     }
     causes = std::move(remaining_causes);

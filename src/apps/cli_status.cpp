@@ -130,16 +130,19 @@ void print_nodes(const Json& nodes, bool lists_all) {
 
 bool is_age_unverified(const Json& camera) { return camera.at("live") && camera.value("age_unverified", false); }
 
+bool has_reserve_fault(const Json& camera) { return camera.value("reserve_fault", Json()).is_string(); }
+
 void print_camera(const Json& camera) {
   const Json& age_ms = camera.at("last_picture_age_ms");
-  fmt::print("{:>6}  {:<12}  {:<24}  {:<15}  {:>11}  {:>6}  {:>5.1f}%  {:>7}{}\n", camera.at("id").get<int>(),
+  fmt::print("{:>6}  {:<12}  {:<24}  {:<15}  {:>11}  {:>6}  {:>5.1f}%  {:>7}{}{}\n", camera.at("id").get<int>(),
              get_site_id(camera), replace_control_characters(camera.at("name").get<std::string>()),
              is_age_unverified(camera) ? "age unverified"
              : camera.at("live")       ? "live"
                                        : camera.at("stall_cause").get<std::string>(),
              age_ms.is_null() ? "none" : fmt::format("{:.1f} s", age_ms.get<double>() / 1e3), camera.at("route").size(),
              100 * camera.at("symbol_loss").get<double>(), camera.at("viewer_count").get<int>(),
-             camera.at("pinned") ? "  pinned" : "");
+             camera.at("pinned") ? "  pinned" : "",
+             has_reserve_fault(camera) ? "  reserve fault: " + camera.at("reserve_fault").get<std::string>() : "");
 }
 
 void print_cameras(const Json& cameras, bool lists_all) {
@@ -149,7 +152,8 @@ void print_cameras(const Json& cameras, bool lists_all) {
   std::size_t live_count = 0;
   for (const Json& camera : cameras) {
     live_count += camera.at("live") ? 1 : 0;
-    if (lists_all || cameras.size() <= kMaxFullListCount || !camera.at("live") || is_age_unverified(camera))
+    if (lists_all || cameras.size() <= kMaxFullListCount || !camera.at("live") || is_age_unverified(camera) ||
+        has_reserve_fault(camera))
       rows.push_back(camera);
   }
   fmt::print("cameras: {} of {} live\n", live_count, cameras.size());

@@ -1,1 +1,1 @@
-ridgeline_add_library(camera ridgeline_allocation ridgeline_mesh ridgeline_fountain ridgeline_media ridgeline_steering PkgConfig::XXHASH)
+ridgeline_add_library(camera ridgeline_allocation ridgeline_mesh ridgeline_fountain ridgeline_media ridgeline_power ridgeline_steering PkgConfig::XXHASH)

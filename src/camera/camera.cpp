@@ -25,13 +25,16 @@ class Camera final : public Node {
                 [this](MonotonicTime now, const DataFrame& frame) { handle_packet(now, frame); }),
         store_(context, config, uplink_),
         steering_(make_steering(context, config, ptz)),
-        main_stream_(context, attach_source(std::move(source)), uplink_, store_),
+        reserve_(config.power.power_switch ? std::make_unique<ReserveController>(context, config.reserve, config.power)
+                                           : nullptr),
+        main_stream_(context, attach_source(StreamKind::kMain, std::move(source)), uplink_, store_),
         get_node_info_(context.get_node_info),
         is_substream_enabled_(parse_switches(config.mesh.protocol).has_substream),
         has_reliable_feedback_(config.mesh.protocol.link_retry_limit < 0),
         poll_time_(context.boot_time) {
     if (steering_) steering_store_.emplace(context, *steering_);
-    if (substream_source) substream_.emplace(context, attach_source(std::move(substream_source)), uplink_, store_);
+    if (substream_source)
+      substream_.emplace(context, attach_source(StreamKind::kSubstream, std::move(substream_source)), uplink_, store_);
   }
 
   void handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) override {
@@ -48,6 +51,7 @@ class Camera final : public Node {
     update_allocation(now);
     MonotonicTime deadline = main_stream_.poll(now);
     if (substream_) deadline = std::min(deadline, substream_->poll(now, find_substream_start_time(now)));
+    if (reserve_) deadline = std::min(deadline, poll_reserve(now));
     report_source_pause(now);
     deadline = std::min({deadline, store_.poll(now), uplink_.gateway_client.send_statuses(now, make_status(now))});
     if (steering_) deadline = std::min({deadline, poll_steering(now), steering_store_->poll(now)});
@@ -62,6 +66,7 @@ class Camera final : public Node {
     main_stream_.capture.close_block(now);
     store_.stop(now);
     if (steering_store_) steering_store_->flush(now);
+    if (reserve_) reserve_->stop(now);
   }
 
   void visit_metrics(const MetricVisitor& visitor) const override {
@@ -94,8 +99,20 @@ class Camera final : public Node {
                                                 ptz, send_report);
   }
 
-  std::unique_ptr<VideoSource> attach_source(std::unique_ptr<VideoSource> source) {
-    return steering_ ? steering_->attach_source(std::move(source)) : std::move(source);
+  std::unique_ptr<VideoSource> attach_source(StreamKind stream, std::unique_ptr<VideoSource> source) {
+    if (steering_) source = steering_->attach_source(std::move(source));
+    return reserve_ ? reserve_->attach_source(stream, std::move(source)) : std::move(source);
+  }
+
+  MonotonicTime poll_reserve(MonotonicTime now) {
+    const MonotonicTime deadline = reserve_->poll(
+        now, {.is_needed = uplink_.gateway_client.is_watched(now) || (steering_ && steering_->is_in_use(now)),
+              .has_video =
+                  main_stream_.capture.get_gop_start_time() != kNever && !main_stream_.capture.find_pause_cause(now),
+              .is_turning = steering_ && steering_->is_turning(now)});
+    const std::optional<GapCause> cause = reserve_->find_pause_cause();
+    if (std::exchange(reserve_cause_, cause) != cause) uplink_.gateway_client.request_status();
+    return deadline;
   }
 
   // The gateway must name the cause of a stall by the next block's deadline, which a periodic status can miss.
@@ -117,7 +134,8 @@ class Camera final : public Node {
          .has_late_block = uplink_.gateway_client.is_connected() &&
                            now - main_stream_.sender.find_break_time(now).value_or(now) > kMaxCatchUpAge,
          .gop_start_time = main_stream_.capture.get_gop_start_time(),
-         .utc = store_.get_utc(now)});
+         .utc = store_.get_utc(now),
+         .power = reserve_ ? reserve_->get_source_power() : SourcePower::kOn});
   }
 
   void handle_packet(MonotonicTime now, const DataFrame& frame) {
@@ -209,7 +227,7 @@ class Camera final : public Node {
     const BlockBuilder& builder = main_stream_.capture.get_builder();
     return {.has_epoch = store_.get_epoch() != 0,
             .next_block = {spool.get_epoch(), main_stream_.get_sequence()},
-            .pause_cause = main_stream_.find_pause_cause(now),
+            .pause_cause = reserve_cause_ ? reserve_cause_ : main_stream_.find_pause_cause(now),
             .symbol_loss = uplink_.redundancy.get_symbol_loss(),
             .gop_duration = builder.get_gop_duration(),
             .unsaved_bytes = spool.get_size_bytes(),
@@ -221,7 +239,8 @@ class Camera final : public Node {
             .archive_query = store_.get_archive_query(),
             .is_age_unverified = main_stream_.capture.is_age_unverified() ||
                                  (has_substream(now) && substream_->capture.is_age_unverified()),
-            .demand = measure_demand()};
+            .demand = measure_demand(),
+            .reserve = reserve_ ? reserve_->make_status(now, main_stream_.get_still_utc()) : ReserveStatus{}};
   }
 
   Uplink uplink_;
@@ -229,6 +248,9 @@ class Camera final : public Node {
   // Null for a fixed camera.
   std::unique_ptr<SteeringController> steering_;
   std::optional<SteeringStore> steering_store_;
+  // Null without a switch for the camera's power.
+  std::unique_ptr<ReserveController> reserve_;
+  std::optional<GapCause> reserve_cause_;
   MainStream main_stream_;
   std::optional<Substream> substream_;
   std::function<NodeInfo()> get_node_info_;

@@ -3,6 +3,7 @@
 #include <limits>
 #include <memory>
 
+#include "camera/reserve_controller.h"
 #include "core/node.h"
 #include "media/video_source.h"
 #include "mesh/mesh_config.h"
@@ -21,6 +22,8 @@ struct CameraConfig {
   std::function<void(const std::string& message)> on_warning;
   // Differs in every boot of the host. If empty, a restart of the host is inferred from its clocks.
   std::string host_boot_id;
+  ReserveConfig reserve;
+  CameraPower power;
 };
 
 // Uses context.radio, context.file_system, context.wall_clock and, for the disk, context.run_in_background. Reports a

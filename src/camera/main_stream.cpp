@@ -54,6 +54,7 @@ std::optional<GapCause> MainStream::find_pause_cause(MonotonicTime now) const {
 
 // When shedding starts, the block ends early, so the frames that have been sent are not wasted.
 bool MainStream::handle_frame(MonotonicTime now, const CapturedFrame& frame) {
+  if (frame.is_still) return true;
   const GatewayClient& client = uplink_.gateway_client;
   SendScheduler& scheduler = uplink_.scheduler;
   if (frame.frame.is_keyframe) scheduler.start_gop(frame.capture_time);
@@ -90,11 +91,13 @@ void MainStream::open_block(MonotonicTime now, BlockHeader header, const Capture
     header.skipped_cause = cause;
   }
   header_ = header;
+  if (first_frame.is_still) still_utc_ = header.capture_utc;
 
   skip_cause_.reset();
   if (!job_) skip_cause_ = has_route_ ? GapCause::kCongestion : GapCause::kNoRoute;
-  // After a stall, frames that cannot arrive in time are left to backfill, which is paced.
-  if (now - header.capture_time >= kLiveDeadline) skip_cause_ = GapCause::kCameraSilent;
+  // After a stall, frames that cannot arrive in time are left to backfill, which is paced. So is a still, which no
+  // client can then take for live video.
+  if (now - header.capture_time >= kLiveDeadline || first_frame.is_still) skip_cause_ = GapCause::kCameraSilent;
   if (header.is_keyframe) unsent_blocks_.emplace();
   if (skip_cause_ && skip_cause_ != GapCause::kNoRoute) unsent_blocks_.reset();
   if (skip_cause_) return sender.skip_block(header);

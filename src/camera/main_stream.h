@@ -23,6 +23,8 @@ class MainStream final : private StreamCapture::Listener {
   // That of the block that is filling, or else of the next one.
   [[nodiscard]] std::uint32_t get_sequence() const { return sequence_; }
   [[nodiscard]] std::uint64_t get_captured_bytes() const { return captured_bytes_; }
+  // The date of the newest still, by which clients request it from the archive.
+  [[nodiscard]] UtcTime get_still_utc() const { return still_utc_; }
 
   StreamCapture capture;
   LiveSender sender;
@@ -51,6 +53,7 @@ class MainStream final : private StreamCapture::Listener {
   // The current GOP's blocks that had no route. Empty if sending them would not let viewers decode the rest.
   std::optional<std::vector<Block>> unsent_blocks_;
   std::uint64_t captured_bytes_ = 0;
+  UtcTime still_utc_;
 };
 
 }  // namespace ridgeline

@@ -40,17 +40,22 @@ std::optional<GapCause> StreamCapture::find_latency_cause(MonotonicTime now) con
   return now - end_time_ > kMaxNormalLatency ? std::optional(source_->get_pause_cause()) : std::nullopt;
 }
 
-void StreamCapture::add_frame(MonotonicTime now, const CapturedFrame& frame) {
-  if (listener_.handle_frame(now, frame) || builder_.must_close_before(frame)) close_block(now);
+void StreamCapture::measure_frame(MonotonicTime now, const CapturedFrame& frame) {
   end_time_ = frame.capture_time + frame.duration;
   due_time_ = now + frame.duration;
-  is_age_unverified_ = frame.is_age_unverified;
   if (frame.frame.is_keyframe) gop_start_time_ = frame.capture_time;
   const double decay = kRateMemorySeconds / (kRateMemorySeconds + to_seconds(frame.duration));
   recent_bytes_ = decay * recent_bytes_ + static_cast<double>(frame.frame.data.size());
   recent_duration_s_ = decay * recent_duration_s_ + to_seconds(frame.duration);
+}
+
+void StreamCapture::add_frame(MonotonicTime now, const CapturedFrame& frame) {
+  if (listener_.handle_frame(now, frame) || builder_.must_close_before(frame)) close_block(now);
+  is_age_unverified_ = frame.is_age_unverified;
+  // A still ends no pause, and says nothing about the bitrate.
+  if (!frame.is_still) measure_frame(now, frame);
   const bool opens_block = !builder_.is_open();
-  const ByteView record = builder_.add_frame(now, frame, listener_.choose_block_duration(frame));
+  const ByteView record = builder_.add_frame(now, frame, frame.is_still ? 0us : listener_.choose_block_duration(frame));
   if (opens_block) listener_.open_block(now, builder_.get_header(), frame);
   end_segment(now, record, frame.capture_time - builder_.get_header().capture_time, builder_.is_full());
 }

@@ -51,6 +51,7 @@ class StreamCapture {
 
  private:
   [[nodiscard]] MonotonicTime get_pause_time() const;
+  void measure_frame(MonotonicTime now, const CapturedFrame& frame);
   void add_frame(MonotonicTime now, const CapturedFrame& frame);
   void end_segment(MonotonicTime now, ByteView records, Duration capture_offset, bool is_last);
 

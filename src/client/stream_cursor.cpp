@@ -137,8 +137,10 @@ void StreamCursor::advance_to_block(MonotonicTime now, const StreamMedia& messag
   overdue_time_ = now + kOverdueTimeout;
 }
 
-void StreamCursor::report_missing(const MissingRange& range, Events& events) {
+void StreamCursor::report_missing(MissingRange range, Events& events) {
   if (options_.is_keyframes_only) return;
+  // Block headers keep to the causes that every version reads.
+  if (range.cause == GapCause::kCameraSilent && is_reserve_cause(stall_cause_)) range.cause = GapCause::kReserve;
   events.emplace_back(range);
   if (!options_.has_recovered_blocks) return;
   recoverable_ranges_.push_back(range);

@@ -71,7 +71,7 @@ class StreamCursor {
   void accept_block(MonotonicTime now, const StreamMedia& message, const Block& block, Events& events);
   // Reports the blocks before that of `message`, and ends priming and any stall.
   void advance_to_block(MonotonicTime now, const StreamMedia& message, Events& events);
-  void report_missing(const MissingRange& range, Events& events);
+  void report_missing(MissingRange range, Events& events);
   void recover_block(const Block& block, Duration age, Events& events);
 
   SubscriptionOptions options_;

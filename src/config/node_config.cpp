@@ -160,6 +160,7 @@ std::optional<SteeringConfig> read_steering(const TomlTable& root) {
 void read_camera(const TomlTable& root, const TomlTable& keys, NodeConfig& config) {
   config.camera_key = read_key(keys, "camera_key");
   config.steering = read_steering(root);
+  config.reserve = read_reserve_config(root.get_table("reserve"));
   const TomlTable table = root.get_table("video");
   read_spool_quota(table, config.spool_quota_bytes);
   VideoConfig& video = config.video;
@@ -309,6 +310,18 @@ void read_accounts(const TomlTable& table, HttpDirectory& directory) {
     directory.webhooks.push_back(
         {get_string(entry, "url"), get_string(entry, "secret"), entry.find_bool("unconfirmed").value_or(false)});
   }
+}
+
+ReserveConfig read_reserve_config(const TomlTable& table, ReserveConfig config) {
+  config.hours_left = table.find_number("hours_left", 0, 240).value_or(config.hours_left);
+  config.percent = table.find_number("percent", 0, 80).value_or(config.percent);
+  const auto read_duration = [&](std::string_view key, double max_s, Duration& duration) {
+    if (const auto seconds = table.find_number(key, 2, max_s)) duration = from_seconds(*seconds);
+  };
+  read_duration("still_interval_s", 43'200, config.still_interval);
+  read_duration("linger_s", 86'400, config.linger);
+  read_duration("boot_timeout_s", 900, config.boot_timeout);
+  return config;
 }
 
 void read_spool_quota(const TomlTable& table, std::uint64_t& quota_bytes) {

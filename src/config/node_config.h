@@ -75,6 +75,7 @@ struct NodeConfig {
   std::optional<SteeringConfig> steering;
   Key camera_key{};
   std::uint64_t spool_quota_bytes = CameraConfig{}.spool_quota_bytes;
+  ReserveConfig reserve;
   // Gateways. The loader derives http.session_key.
   std::map<CameraId, Key> camera_keys;
   // Every management_key is derived from it.
@@ -122,6 +123,9 @@ bool has_dropped_neighbor(const NodeConfigText& before, const NodeConfigText& af
 // path in `config` is relative to `directory`. Throws std::system_error.
 std::filesystem::path write_node_config(const std::filesystem::path& directory, const NodeConfig& config);
 
+// Reads the [reserve] table of a configuration file, the settings or a scenario. Absent keys keep their value in
+// `config`.
+ReserveConfig read_reserve_config(const TomlTable& table, ReserveConfig config = {});
 // Reads the [protocol] table of a configuration file or a scenario. Absent keys keep their value in `options`.
 ProtocolOptions read_protocol_options(const TomlTable& table, ProtocolOptions options = {});
 

@@ -81,6 +81,13 @@ void add_camera(const NodeConfig& config, ConfigFiles& files) {
   if (!video.certificate_sha256.empty()) table.insert("certificate_sha256", video.certificate_sha256);
   files.root.insert("video", std::move(table));
   if (config.steering) files.root.insert("steering", make_steering_table(*config.steering));
+  if (const ReserveConfig& reserve = config.reserve; reserve != ReserveConfig{}) {
+    files.root.insert("reserve", toml::table{{"hours_left", reserve.hours_left},
+                                             {"percent", reserve.percent},
+                                             {"still_interval_s", to_seconds(reserve.still_interval)},
+                                             {"linger_s", to_seconds(reserve.linger)},
+                                             {"boot_timeout_s", to_seconds(reserve.boot_timeout)}});
+  }
   files.keys.insert("camera_key", format_key(config.camera_key));
   if (!video.user.empty()) files.keys.insert("video_user", video.user);
   if (!video.password.empty()) files.keys.insert("video_password", video.password);

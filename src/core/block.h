@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string_view>
 
 #include "core/bytes.h"
@@ -35,8 +36,16 @@ enum class GapCause : std::uint8_t {
   kLoginRejected,
   // The IP camera's frames reach the camera node too late to be live. Only stalls have this cause.
   kSourceLate,
+  // The camera node has switched its IP camera off, to spare a low battery. Never in a BlockHeader.
+  kReserve,
+  // It has switched the camera on again, and waits for video. Never in a BlockHeader.
+  kReserveWaking,
 };
-inline constexpr GapCause kLastGapCause = GapCause::kSourceLate;
+inline constexpr GapCause kLastGapCause = GapCause::kReserveWaking;
+
+constexpr bool is_reserve_cause(std::optional<GapCause> cause) {
+  return cause == GapCause::kReserve || cause == GapCause::kReserveWaking;
+}
 
 // Returns the snake_case name used in the API.
 std::string_view to_string(GapCause cause);

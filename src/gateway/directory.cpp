@@ -24,6 +24,18 @@ bool is_frame_decodable(const BlockHeader& header, BlockId last_block) {
   return header.is_keyframe ? header.id > last_block : header.id == last_block.get_successor();
 }
 
+void add_reserve_status(Duration status_age, ReserveStatus reserve, CameraSnapshot& snapshot) {
+  if (!is_reserve_cause(snapshot.stall_cause) && !is_reserve_cause(snapshot.reduced_quality_cause))
+    reserve.duration.reset();
+  if (reserve.duration) *reserve.duration += status_age;
+  if (reserve.still) reserve.still->age += status_age;
+  if (reserve.still && reserve.still->age < snapshot.last_picture_age.value_or(Duration::max())) {
+    snapshot.last_picture_utc = reserve.still->capture_utc;
+    snapshot.last_picture_age = reserve.still->age;
+  }
+  snapshot.reserve = reserve;
+}
+
 }  // namespace
 
 void Directory::Camera::remember_cause(std::optional<GapCause> stall_cause) {
@@ -350,6 +362,7 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
     snapshot.has_substream = status.has_substream;
     snapshot.is_age_unverified = status.is_age_unverified;
     snapshot.info = status.info;
+    add_reserve_status(now - camera.record.status->arrival_time, status.reserve, snapshot);
   }
   return snapshot;
 }

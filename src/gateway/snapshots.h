@@ -6,6 +6,7 @@
 
 #include "archive/archive_client.h"
 #include "core/block.h"
+#include "core/reserve_status.h"
 #include "steering/steering_messages.h"
 #include "wire/telemetry.h"
 
@@ -19,7 +20,7 @@ struct CameraSnapshot {
   std::optional<GapCause> reduced_quality_cause;
   // The gateway that the camera last sent to. Empty if no gateway has heard from it.
   std::optional<GatewayId> gateway;
-  // The capture time and the age of the newest block. Empty if there is none.
+  // The capture time and the age of the newest block or still. Empty if there is none.
   std::optional<UtcTime> last_picture_utc;
   std::optional<Duration> last_picture_age;
   // From the camera's last CameraStatus.
@@ -38,6 +39,8 @@ struct CameraSnapshot {
   NodeInfo info;
   // Empty unless the camera has reported that it is steerable.
   std::optional<SteeringState> steering;
+  // As of now. It has a duration only while one of the two causes is the reserve mode's.
+  ReserveStatus reserve;
 };
 
 struct RelaySnapshot {

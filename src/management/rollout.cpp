@@ -227,7 +227,7 @@ Rollout::TrialHealth Rollout::check_trial(MonotonicTime now, std::uint32_t index
     const MonotonicTime proof_time = video_.get_proof_time(node, video);
     health.has_recovered &= proof_time >= recovery_time;
     health.is_proven &= proof_time >= std::max(recovery_time, soak_end_time);
-    if (now - std::max(observation_time, proof_time) >=
+    if (now - std::max({observation_time, proof_time, video_.get_wake_time(video.camera)}) >=
             std::clamp(settings.revert_timeout, kMinVideoTimeout, kMaxVideoTimeout) &&
         health.failure.empty())
       health.failure = describe_missing_video(video_.get_observation(video.camera), video.camera);

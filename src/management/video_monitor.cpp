@@ -25,7 +25,10 @@ void VideoMonitor::add_samples(MonotonicTime now, std::vector<CameraObservation>
     for (const bool needs_main_stream : {false, true}) {
       const std::optional<GapCause> cause =
           !observation.stall_cause && needs_main_stream ? observation.reduced_quality_cause : observation.stall_cause;
-      camera.video.at(needs_main_stream ? 1 : 0).add_sample(now, !was_interrupted && !cause);
+      // A node switches off only a camera whose video works.
+      camera.video.at(needs_main_stream ? 1 : 0)
+          .add_sample(now, !was_interrupted && (!cause || cause == GapCause::kReserve));
+      if (cause == GapCause::kReserveWaking) camera.wake_time = now;
       camera.route.at(needs_main_stream ? 1 : 0)
           .add_sample(now, !was_interrupted && (!cause || is_source_failure(cause)));
     }

@@ -33,6 +33,8 @@ class VideoMonitor {
   // When the last proof of `video` ended. A relay is not to blame for a camera's source, so for a `node` that is one,
   // the camera's reports that its source has failed count as video.
   [[nodiscard]] MonotonicTime get_proof_time(NodeId node, const ExpectedVideo& video) const;
+  // When the camera last waited for its boot after the reserve mode, which neither proves nor fails its video.
+  [[nodiscard]] MonotonicTime get_wake_time(CameraId camera) const { return find_camera(camera).wake_time; }
   [[nodiscard]] const CameraObservation& get_observation(CameraId camera) const {
     return find_camera(camera).observation;
   }
@@ -49,6 +51,7 @@ class VideoMonitor {
     // Both are indexed by ExpectedVideo::needs_main_stream.
     std::array<Proof, 2> video;
     std::array<Proof, 2> route;
+    MonotonicTime wake_time = kDistantPast;
   };
 
   [[nodiscard]] const Camera& find_camera(CameraId camera) const;

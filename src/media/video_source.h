@@ -43,7 +43,12 @@ struct CapturedFrame {
   bool is_age_unverified = false;
   // capture_time is one of two explanations that differ by over 1 s.
   bool is_date_estimated = false;
+  // A keyframe of the reserve mode, without the frames around it. It is archived, and never shown as live.
+  bool is_still = false;
 };
+
+// kSwitching: the camera is booting or about to lose its power, so a failure to reach it is expected.
+enum class SourcePower : std::uint8_t { kOn, kSwitching, kOff };
 
 // Never blocks. Capture starts at the first read_frame() call, and the first frame is a keyframe.
 class VideoSource {
@@ -56,6 +61,7 @@ class VideoSource {
   [[nodiscard]] virtual MonotonicTime get_next_read_time(MonotonicTime now) const = 0;
   // Why read_frame() returns no recent frame. Meaningful only once that has lasted longer than a frame interval.
   [[nodiscard]] virtual GapCause get_pause_cause() const { return GapCause::kCameraSilent; }
+  virtual void set_power(SourcePower /*power*/) {}
 };
 
 }  // namespace ridgeline

@@ -93,6 +93,7 @@ NodeConfig NodeWriter::make_config(const PlannedSite& site) const {
     }
     config.camera_key = *registry_.entries.at(site.id).camera_key;
     config.spool_quota_bytes = settings.spool_quota_bytes;
+    config.reserve = settings.reserve;
   }
   return config;
 }

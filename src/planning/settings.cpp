@@ -110,6 +110,7 @@ PlanSettings load_plan_settings(const std::filesystem::path& path) {
   read_node_path(root, "data_directory", settings.data_directory);
   read_radio(root.get_table("radio"), settings);
   read_terrain(root.get_table("terrain"), settings.terrain);
+  settings.reserve = read_reserve_config(root.get_table("reserve"));
   read_video(root.get_table("video"), settings);
   read_http(root.get_table("http"), settings.http);
   read_archive_settings(root.get_table("archive"), settings.archive);

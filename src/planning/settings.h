@@ -37,6 +37,7 @@ struct PlanSettings {
   std::string video_source;
   std::string substream_source;
   std::uint64_t spool_quota_bytes = CameraConfig{}.spool_quota_bytes;
+  ReserveConfig reserve;
   // Without TLS files, each gateway gets a self-signed certificate. An empty bind_address is the wired address.
   HttpConfig http{.bind_address = "", .console_directory = "/usr/share/ridgeline/console"};
   ArchiveConfig archive;

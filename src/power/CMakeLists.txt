@@ -1,1 +1,1 @@
-ridgeline_add_library(power ridgeline_core)
+ridgeline_add_library(power ridgeline_core Threads::Threads)

@@ -16,6 +16,10 @@ namespace fs = std::filesystem;
 constexpr std::chrono::seconds kReadingInterval{10};
 // A failed reading must not reset the relay's price or a pending alert.
 constexpr std::chrono::minutes kMaxBatteryAge{10};
+// Exceeds the interval and the timeout of a command.
+constexpr std::chrono::seconds kMaxRecentBatteryAge{35};
+
+Duration read_uptime() { return std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch()); }
 
 // Empty if the attribute is absent or its driver fails.
 template <typename Value>
@@ -73,12 +77,17 @@ void SensorMonitor::update_readings() {
   } else if (reading.battery_percent) {
     charge_ratio = *reading.battery_percent / 100.0;
   }
-  const auto time = std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+  const Duration time = read_uptime();
   const auto battery = charge_ratio ? std::optional(forecast_.add_reading(time, *charge_ratio)) : std::nullopt;
   const std::scoped_lock lock(mutex_);
   temperature_c_ = reading.temperature_c;
   if (battery) battery_time_ = time;
   if (battery || time - battery_time_ > kMaxBatteryAge) battery_ = battery;
+}
+
+std::optional<BatteryInfo> SensorMonitor::find_recent_battery() const {
+  const std::scoped_lock lock(mutex_);
+  return read_uptime() - battery_time_ <= kMaxRecentBatteryAge ? battery_ : std::nullopt;
 }
 
 NodeInfo SensorMonitor::add_readings(NodeInfo info) const {

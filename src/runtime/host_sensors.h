@@ -30,6 +30,8 @@ class SensorMonitor {
 
   // Replaces the battery and the temperature of `info`.
   [[nodiscard]] NodeInfo add_readings(NodeInfo info) const;
+  // Empty once about three readings in a row have failed or hung.
+  [[nodiscard]] std::optional<BatteryInfo> find_recent_battery() const;
 
  private:
   void update_readings();
@@ -38,9 +40,9 @@ class SensorMonitor {
   Logger log_message_;
   std::string last_error_;
   BatteryForecast forecast_;
-  Duration battery_time_{};
-  // Guards the two readings.
+  // Guards the two readings and their time.
   mutable std::mutex mutex_;
+  Duration battery_time_{};
   std::optional<BatteryInfo> battery_;
   std::optional<std::int8_t> temperature_c_;
   std::jthread thread_;

@@ -65,6 +65,7 @@ class PoseSeiSource final : public VideoSource {
     return source_->get_next_read_time(now);
   }
   [[nodiscard]] GapCause get_pause_cause() const override { return source_->get_pause_cause(); }
+  void set_power(SourcePower power) override { source_->set_power(power); }
 
  private:
   std::unique_ptr<VideoSource> source_;

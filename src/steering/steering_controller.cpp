@@ -91,6 +91,11 @@ MonotonicTime SteeringController::poll_patrol(MonotonicTime now) {
 void SteeringController::accept_command(MonotonicTime now, GatewayId gateway, const SteeringCommand& command) {
   clients_[command.id.client] = {command.id.sequence, now, gateway};
   has_new_history_ = true;
+  command_time_ = now;
+  if (!has_video_ && conditions_.power != SourcePower::kOn) {
+    return handle_result(now, {command.id, SteeringOutcome::kFailed,
+                               "the camera is waking from reserve mode; repeat the command once it is live"});
+  }
   if (!has_video_) return handle_result(now, {command.id, SteeringOutcome::kFailed, driver_.get_position_error(now)});
   if (command.action != PtzAction::kListPresets) {
     if (now < lease_end_time_ && command.operator_name != holder_) {
@@ -131,6 +136,7 @@ bool SteeringController::reserve_client_entry(MonotonicTime now) {
 
 MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& conditions) {
   const Conditions previous = std::exchange(conditions_, conditions);
+  if (conditions.power == SourcePower::kOff) has_video_ = false;
   if (conditions.is_congested || (conditions.is_shedding && !previous.is_shedding)) {
     next_keyframe_time_ = now + kMinKeyframeInterval;
   }
@@ -162,6 +168,15 @@ MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& cond
     report_interval_ = std::min(2 * report_interval_, kMaxReportInterval);
   }
   return std::min(deadline, report_time_ + report_interval_);
+}
+
+bool SteeringController::is_in_use(MonotonicTime now) const {
+  return now < command_time_ + kLeaseDuration || patrol_.get_mode(now) == PatrolMode::kOnIncident;
+}
+
+bool SteeringController::is_turning(MonotonicTime now) const {
+  const std::optional<Pose> pose = driver_.find_recent_pose(now);
+  return !pose || pose->is_moving || is_patrol_aim_pending_;
 }
 
 void SteeringController::restore_history(MonotonicTime now, UtcTime utc, const SteeringHistory& history) {

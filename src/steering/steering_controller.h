@@ -31,6 +31,7 @@ class SteeringController {
     MonotonicTime gop_start_time = kDistantPast;
     // The date that the node gives its footage now.
     UtcTime utc;
+    SourcePower power = SourcePower::kOn;
   };
 
   SteeringController(const SteeringCipher& cipher, BootId boot_id, PtzCamera camera, PacketSender send_packet);
@@ -43,6 +44,11 @@ class SteeringController {
   void handle_packet(MonotonicTime now, GatewayId gateway, ByteView payload);
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now, const Conditions& conditions);
+
+  // Whether an operator has sent a command within kLeaseDuration, or the patrol is on an incident.
+  [[nodiscard]] bool is_in_use(MonotonicTime now) const;
+  // Also true while the position is unknown.
+  [[nodiscard]] bool is_turning(MonotonicTime now) const;
 
   // Call before any command. `utc` is the node's own wall clock at `now`.
   void restore_history(MonotonicTime now, UtcTime utc, const SteeringHistory& history);
@@ -85,6 +91,7 @@ class SteeringController {
   bool has_new_history_ = false;
   std::map<std::uint64_t, Client> clients_;
   std::string holder_;
+  MonotonicTime command_time_ = kDistantPast;
   MonotonicTime lease_end_time_ = kDistantPast;
   MonotonicTime next_keyframe_time_ = kDistantPast;
   // When a gateway last asked for a keyframe that has not been requested since.

@@ -27,7 +27,7 @@ void read_list_size(ByteReader& reader, std::size_t max_size, std::vector<Item>&
 }
 
 // A message ends with any number of extensions, each a type, a size and that many bytes.
-enum class ExtensionType : std::uint8_t { kUnused, kArchiveLookup, kRateAllocation = 3 };
+enum class ExtensionType : std::uint8_t { kUnused, kArchiveLookup, kRateAllocation = 3, kReserve = 6 };
 
 void write_extension_prefix(ByteWriter& writer, ExtensionType type, std::size_t size_bytes) {
   writer.write(type);
@@ -52,6 +52,32 @@ void write_rate(ByteWriter& writer, double bytes_per_second) {
 }
 
 double read_rate(ByteReader& reader) { return std::exp2(reader.read<std::uint16_t>() / kRateStepsPerDoubling) - 1; }
+
+void write_reserve_extension(ByteWriter& writer, const ReserveStatus& reserve) {
+  Bytes content;
+  ByteWriter content_writer(content);
+  content_writer.write(pack_flags(reserve.duration.has_value(), reserve.still.has_value(), reserve.fault.has_value()));
+  if (reserve.duration) content_writer.write(*reserve.duration / 1ms, 5);
+  if (reserve.still) {
+    content_writer.write_time(reserve.still->capture_utc);
+    content_writer.write(reserve.still->age / 1ms, 5);
+  }
+  if (reserve.fault) content_writer.write(*reserve.fault);
+  write_extension_prefix(writer, ExtensionType::kReserve, content.size());
+  writer.write_bytes(content);
+}
+
+ReserveStatus read_reserve_status(ByteReader& reader) {
+  const auto read_duration = [&] { return Duration{reader.read<std::uint64_t>(5) * 1000}; };
+  const auto flags = reader.read<std::uint8_t>();
+  ReserveStatus reserve;
+  if (test_flag(flags, 0)) reserve.duration = read_duration();
+  if (test_flag(flags, 1)) reserve.still = {reader.read_time<UtcTime>(), read_duration()};
+  // A later version's fault must not invalidate the status.
+  if (test_flag(flags, 2)) reserve.fault = reader.read<ReserveFault>();
+  if (reserve.fault > kLastReserveFault) reserve.fault = ReserveFault::kHookFailed;
+  return reserve;
+}
 
 constexpr std::uint32_t kBitmapSize = std::numeric_limits<decltype(Confirmations::bitmap)>::digits;
 
@@ -131,6 +157,7 @@ Bytes encode_status(const StatusMessage& status) {
     write_rate(writer, status.demand.floor_bytes_per_second);
     writer.write(std::min<std::int64_t>(status.demand.queue_delay / 1ms, 0xFFFF), 2);
   }
+  if (status.reserve != ReserveStatus{}) write_reserve_extension(writer, status.reserve);
   return plaintext;
 }
 
@@ -160,6 +187,10 @@ std::optional<StatusMessage> decode_status(ByteView plaintext) {
   }
   if (auto extension = find_extension(reader, ExtensionType::kRateAllocation)) {
     status.demand = {read_rate(*extension), read_rate(*extension), extension->read<std::uint16_t>() * 1ms};
+    reader.require(extension->is_valid());
+  }
+  if (auto extension = find_extension(reader, ExtensionType::kReserve)) {
+    status.reserve = read_reserve_status(*extension);
     reader.require(extension->is_valid());
   }
   return reader.is_valid() ? std::optional(status) : std::nullopt;

@@ -7,6 +7,7 @@
 
 #include "core/block.h"
 #include "core/node_info.h"
+#include "core/reserve_status.h"
 #include "wire/radio_frame.h"
 
 namespace ridgeline {
@@ -98,6 +99,7 @@ struct StatusMessage {
   // Of either stream. See CapturedFrame.
   bool is_age_unverified = false;
   RateDemand demand;
+  ReserveStatus reserve;
 };
 
 Bytes encode_status(const StatusMessage& status);

@@ -10,6 +10,7 @@
 #include <string>
 #include <variant>
 
+#include "core/reserve_status.h"
 #include "core/wired_network.h"
 #include "wire/block_header.h"
 
@@ -20,6 +21,8 @@ template <typename Enum>
 inline constexpr std::nullopt_t kLastEnumValue = std::nullopt;
 template <>
 inline constexpr Role kLastEnumValue<Role> = Role::kViewer;
+template <>
+inline constexpr ReserveFault kLastEnumValue<ReserveFault> = kLastReserveFault;
 
 class FieldWriter {
  public:

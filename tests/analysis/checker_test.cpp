@@ -420,6 +420,16 @@ TEST_F(CheckerTest, FindsSlowRerouteOnlyPastFiveSeconds) {
   expect_violations({{"slow_reroute", 1}});
 }
 
+TEST_F(CheckerTest, ReserveModeExcusesAGapOnlyWhileNobodyWatches) {
+  remove_blocks(0, 8, 15);
+  expect_violations({{"slow_reroute", 1}});
+  add_fault(8s, "camera_off", "camera:0");
+  add_fault(16s, "camera_off", "camera:0", /*is_undo=*/true);
+  expect_violations({});
+  add_subscription(0, 0, 10s, 16, kBlockCount - 1);
+  expect_violations({{"slow_reroute", 1}});
+}
+
 TEST_F(CheckerTest, BlocksWithoutTheirKeyframeAreNoPicture) {
   lose_blocks(kFirstRecorder, 0, 8, 8);
   expect_violations({});

@@ -29,6 +29,36 @@ tests:
         alertname: RidgelineCameraDark
         exp_alerts: []
 
+  - name: A camera in reserve mode is dark only once it fails to wake
+    interval: 1m
+    input_series:
+      - {series: 'ridgeline_camera_info{camera="0", site_id="C1", name="Bald Knob"}', values: 1x30}
+      - {series: 'ridgeline_camera_live{camera="0", site_id="C1"}', values: 0x30}
+      - {series: 'ridgeline_camera_reserve{camera="0", site_id="C1"}', values: 1x19 0x10}
+      - {series: 'ridgeline_camera_reserve_fault{camera="0", site_id="C1", fault="boot_timeout"}', values: _x20 1x10}
+    alert_rule_test:
+      - eval_time: 19m
+        alertname: RidgelineCameraDark
+        exp_alerts: []
+      - eval_time: 19m
+        alertname: RidgelineCameraInReserve
+        exp_alerts:
+          - exp_labels: {severity: warning, camera: "0", site_id: C1}
+            exp_annotations:
+              summary: "Camera C1 takes only stills, because its battery is low."
+      - eval_time: 21m
+        alertname: RidgelineCameraDark
+        exp_alerts:
+          - exp_labels: {severity: critical, camera: "0", site_id: C1, name: Bald Knob}
+            exp_annotations:
+              summary: "No video arrives from camera C1 (Bald Knob)."
+      - eval_time: 25m
+        alertname: RidgelineReserveFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, camera: "0", site_id: C1, fault: boot_timeout}
+            exp_annotations:
+              summary: "Camera C1 cannot save power: boot_timeout."
+
   - name: A backlog counts only if it is large and lasts
     interval: 1m
     input_series:

@@ -67,6 +67,27 @@ TEST_F(SteeringControllerTest, TriesNoLoginBeforeTheFirstFrame) {
   EXPECT_THAT(outcomes, ElementsAre(kFailed));
 }
 
+TEST_F(SteeringControllerTest, CommandToACameraInReserveModeFailsButNeedsTheCamera) {
+  start_video();
+  conditions.power = SourcePower::kOff;
+  run_for(1s);
+  EXPECT_FALSE(controller.is_in_use(now));
+  send_command(kStop);
+  EXPECT_THAT(result.error, testing::HasSubstr("waking from reserve mode"));
+  EXPECT_TRUE(controller.is_in_use(now));
+  run_for(SteeringController::kLeaseDuration);
+  EXPECT_FALSE(controller.is_in_use(now));
+}
+
+TEST_F(SteeringControllerTest, PatrolNeedsTheCameraOnlyForAnIncident) {
+  PatrolOrders orders{.plan = {.stops = {Pose{}}}};
+  controller.get_patrol().set_orders(orders);
+  EXPECT_FALSE(controller.is_in_use(now));
+  orders.has_incident = true;
+  controller.get_patrol().set_orders(orders);
+  EXPECT_TRUE(controller.is_in_use(now));
+}
+
 TEST_F(SteeringControllerTest, OperatorsCommandCancelsAQueuedTurnOfThePatrol) {
   start_video();
   device->latency = 400ms;

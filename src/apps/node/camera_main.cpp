@@ -5,6 +5,7 @@
 #include "management/ip_camera/ip_camera.h"
 #include "media/ffmpeg/open_source.h"
 #include "media/synthetic_camera.h"
+#include "power/hook_power_switch.h"
 #include "runtime/text_file.h"
 #include "steering/onvif/onvif_device.h"
 #include "steering/panorama/panorama_camera.h"
@@ -47,6 +48,14 @@ std::string read_host_boot_id(NodeProcess& process) try {
   return {};
 }
 
+// Null without a hook. A dangling link or a file that is not executable is a hook that fails.
+std::unique_ptr<PowerSwitch> make_power_switch(const NodeProcess& process) {
+  const std::filesystem::path path = process.get_config_path().parent_path() / "camera-power";
+  if (std::error_code absent_file; !std::filesystem::exists(std::filesystem::symlink_status(path, absent_file)))
+    return nullptr;
+  return std::make_unique<HookPowerSwitch>(path, process.get_config().data_directory / "camera-off");
+}
+
 void run_camera(NodeProcess& process) {
   const NodeConfig& config = process.get_config();
   NodeContext context = process.make_context();
@@ -78,9 +87,14 @@ void run_camera(NodeProcess& process) {
           [&process](const std::string& message) { process.log_source_error("substream: " + message); }, request_poll);
     }
   }
-  const CameraConfig camera_config{config.mesh, config.camera_key, config.spool_quota_bytes,
+  const std::unique_ptr<PowerSwitch> power_switch = make_power_switch(process);
+  const CameraConfig camera_config{config.mesh,
+                                   config.camera_key,
+                                   config.spool_quota_bytes,
                                    [&process](const std::string& message) { process.log_message(message); },
-                                   read_host_boot_id(process)};
+                                   read_host_boot_id(process),
+                                   config.reserve,
+                                   {power_switch.get(), [&process] { return process.find_recent_battery(); }}};
   process.set_ip_camera(make_ip_camera(config));
   process.run_radio_node(*make_camera(context, camera_config, std::move(source), std::move(substream_source), ptz),
                          &poll_request);

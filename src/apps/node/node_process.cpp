@@ -107,8 +107,9 @@ NodeProcess::NodeProcess(std::filesystem::path config_path, const NodeConfigText
   }
   info_.version = {RIDGELINE_VERSION_NUMBERS};
   store_key_ids(config_.mesh.get_keys());
-  if (testbed_slot) return;
-  sensors_.emplace(config_path_.parent_path() / "battery", [this](std::string_view message) { log_message(message); });
+  const std::filesystem::path battery_path = config_path_.parent_path() / "battery";
+  if (testbed_slot && !std::filesystem::exists(battery_path)) return;
+  sensors_.emplace(battery_path, [this](std::string_view message) { log_message(message); });
 }
 
 void NodeProcess::start_agent(const NodeConfigText& installed_text) {

@@ -40,6 +40,10 @@ class NodeProcess final : private ManagedNode, private FilesHost {
   // With the radio and the data directory, if the role has them.
   [[nodiscard]] NodeContext make_context() const;
 
+  [[nodiscard]] std::optional<BatteryInfo> find_recent_battery() const {
+    return sensors_ ? sensors_->find_recent_battery() : std::nullopt;
+  }
+
   void set_ip_camera(std::unique_ptr<IpCamera> camera) { ip_camera_ = std::move(camera); }
 
   // These write a line to standard error and to the log that operators read remotely. Thread-safe.
@@ -93,7 +97,7 @@ class NodeProcess final : private ManagedNode, private FilesHost {
   Invocation invocation_;
   bool is_in_testbed_;
   std::unique_ptr<RecentLog> recent_log_;
-  // Empty in the test bed, whose host's sensors are not the node's.
+  // Empty in the test bed, whose host's sensors are not the node's, unless the node has a battery file.
   std::optional<SensorMonitor> sensors_;
   // Empty without a management key.
   std::optional<ChannelServer> channel_server_;

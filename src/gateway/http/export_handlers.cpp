@@ -4,6 +4,7 @@
 #include "gateway/http/handlers.h"
 #include "gateway/http/local_client.h"
 #include "gateway/http/request_parameters.h"
+#include "gateway/http/reserve_log.h"
 #include "gateway/http/utc_text.h"
 #include "gateway/http/zip_writer.h"
 
@@ -269,6 +270,7 @@ Task<> handle_timeline(Exchange& exchange) {
                   {"spans", describe_spans(reply.spans)},
                   {"unavailable", describe_spans(reply.unavailable_spans)},
                   {"partial", is_complete ? describe_spans(reply.unavailable_spans) : Json::array()},
+                  {"reserve", describe_spans(list_reserve_gaps(exchange.server, exchange.camera, range, reply.spans))},
                   {"estimated_dates", describe_spans(dates.estimated_spans)},
                   {"unchecked_dates", describe_spans(dates.unchecked_spans)}};
   co_await exchange.connection.send_json(body);

@@ -8,6 +8,7 @@
 #include "gateway/http/load_monitor.h"
 #include "gateway/http/patrol_handlers.h"
 #include "gateway/http/persistent_state.h"
+#include "gateway/http/reserve_log.h"
 #include "gateway/http/webhook_sender.h"
 #include "runtime/terminal_text.h"
 
@@ -109,6 +110,7 @@ class Server final : public HttpServer {
         spdlog::log(change.is_up ? spdlog::level::info : spdlog::level::warn, "{}",
                     replace_control_characters(change.description));
       }
+      co_await record_reserve_periods(state_, reading);
     }
   }
 

@@ -82,6 +82,11 @@ void add_camera_metrics(const DirectoryIndex& directory, const CameraSnapshot& c
   metrics.add_sample("camera_info", "Carries the camera's name.", 1,
                      {id, {"name", directory.get_camera_name(camera.camera)}});
   metrics.add_sample("camera_live", "1 while the camera's video arrives.", !camera.stall_cause, {id});
+  metrics.add_sample("camera_reserve", "1 while the camera is off to spare its battery, or wakes from that.",
+                     is_reserve_cause(camera.stall_cause), {id});
+  const std::optional<ReserveFault> fault = camera.reserve.fault;
+  metrics.add_sample("camera_reserve_fault", "1 while a fault keeps the camera on, whatever its battery.",
+                     fault.has_value(), {id, {"fault", std::string(fault ? to_string(*fault) : "none")}});
   if (camera.stall_cause) {
     metrics.add_sample("camera_stalled", "Present while no video arrives, with the cause.", 1,
                        {id, {"cause", std::string(to_string(*camera.stall_cause))}});
@@ -91,7 +96,7 @@ void add_camera_metrics(const DirectoryIndex& directory, const CameraSnapshot& c
                        {id, {"cause", std::string(to_string(*camera.reduced_quality_cause))}});
   }
   if (camera.last_picture_age) {
-    metrics.add_sample("camera_picture_age_seconds", "Time since the capture of the newest block.",
+    metrics.add_sample("camera_picture_age_seconds", "Time since the capture of the newest block or still.",
                        to_seconds(*camera.last_picture_age), {id});
   }
   metrics.add_sample("camera_symbol_loss_ratio", "End-to-end symbol loss on the route.", camera.symbol_loss, {id});

@@ -147,13 +147,19 @@ std::optional<SharedRecord> SharedRecords::find_record(const std::string& key) c
   return entry == records_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+void SharedRecords::visit_records(
+    const std::string& prefix,
+    const std::function<void(const std::string& key, const SharedRecord& record)>& visitor) const {
+  const std::scoped_lock lock(mutex_);
+  for (auto entry = records_.lower_bound(prefix); entry != records_.end() && entry->first.starts_with(prefix); ++entry)
+    visitor(entry->first, entry->second);
+}
+
 std::vector<TableRecord> SharedRecords::list_ended_sessions() const {
   std::vector<TableRecord> sessions;
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [key, record] : records_) {
-    if (key.starts_with(kEndedSessionPrefix) && record.expiry)
-      sessions.push_back({.key = key, .expiry = *record.expiry});
-  }
+  visit_records(std::string(kEndedSessionPrefix), [&](const std::string& key, const SharedRecord& record) {
+    if (record.expiry) sessions.push_back({.key = key, .expiry = *record.expiry});
+  });
   return sessions;
 }
 

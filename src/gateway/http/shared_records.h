@@ -41,6 +41,9 @@ class SharedRecords {
 
   // On any thread.
   [[nodiscard]] std::optional<SharedRecord> find_record(const std::string& key) const;
+  // For the keys that start with `prefix`. `visitor` must not call this object.
+  void visit_records(const std::string& prefix,
+                     const std::function<void(const std::string& key, const SharedRecord& record)>& visitor) const;
   [[nodiscard]] std::vector<TableRecord> list_ended_sessions() const;
   // 0 without a record.
   [[nodiscard]] std::uint64_t get_version(const std::string& key) const;

@@ -17,27 +17,29 @@ Json describe_all(const DirectoryIndex& directory, const Range& values, Describe
 std::string format_node_id(NodeId id) { return to_string(id); }
 
 Json describe_camera(const DirectoryIndex& directory, const CameraSnapshot& camera) {
-  return {{"id", camera.camera},
-          {"site_id", directory.get_site_id({Role::kCamera, camera.camera})},
-          {"name", directory.get_camera_name(camera.camera)},
-          {"live", !camera.stall_cause},
-          {"stall_cause", convert_optional(camera.stall_cause, [](GapCause cause) { return to_string(cause); })},
-          {"reduced_quality_cause",
-           convert_optional(camera.reduced_quality_cause, [](GapCause cause) { return to_string(cause); })},
-          {"has_substream", camera.has_substream},
-          {"age_unverified", camera.is_age_unverified},
-          {"last_picture", convert_optional(camera.last_picture_utc, format_utc)},
-          {"last_picture_age_ms", convert_optional(camera.last_picture_age, to_milliseconds)},
-          {"gateway", convert_optional(camera.gateway)},
-          {"route", convert_range(camera.route, format_node_id)},
-          {"symbol_loss", camera.symbol_loss},
-          {"gop_ms", to_milliseconds(camera.gop_duration)},
-          {"unsaved_bytes", camera.unsaved_bytes},
-          {"lost_block_count", camera.lost_block_count},
-          {"viewer_count", camera.viewer_count},
-          {"watched", camera.is_watched},
-          {"steering", convert_optional(camera.steering, describe_steering)},
-          {"pinned", camera.is_pinned}};
+  return {
+      {"id", camera.camera},
+      {"site_id", directory.get_site_id({Role::kCamera, camera.camera})},
+      {"name", directory.get_camera_name(camera.camera)},
+      {"live", !camera.stall_cause},
+      {"stall_cause", convert_optional(camera.stall_cause, [](GapCause cause) { return to_string(cause); })},
+      {"reduced_quality_cause",
+       convert_optional(camera.reduced_quality_cause, [](GapCause cause) { return to_string(cause); })},
+      {"reserve_fault", convert_optional(camera.reserve.fault, [](ReserveFault fault) { return to_string(fault); })},
+      {"has_substream", camera.has_substream},
+      {"age_unverified", camera.is_age_unverified},
+      {"last_picture", convert_optional(camera.last_picture_utc, format_utc)},
+      {"last_picture_age_ms", convert_optional(camera.last_picture_age, to_milliseconds)},
+      {"gateway", convert_optional(camera.gateway)},
+      {"route", convert_range(camera.route, format_node_id)},
+      {"symbol_loss", camera.symbol_loss},
+      {"gop_ms", to_milliseconds(camera.gop_duration)},
+      {"unsaved_bytes", camera.unsaved_bytes},
+      {"lost_block_count", camera.lost_block_count},
+      {"viewer_count", camera.viewer_count},
+      {"watched", camera.is_watched},
+      {"steering", convert_optional(camera.steering, describe_steering)},
+      {"pinned", camera.is_pinned}};
 }
 
 // Telemetry has 8 bits of precision. All 17 digits would make the list of relays a third larger.

@@ -369,7 +369,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
       listener_.handle_camera_status(
           now, {id, status->next_block, status->pause_cause, camera.route, status->symbol_loss, status->gop_duration,
                 status->unsaved_bytes, status->lost_block_count, status->has_substream, status->frame_interval,
-                status->info, status->is_age_unverified});
+                status->info, status->is_age_unverified, status->reserve});
       if (const auto query = camera.session.find_unanswered_query()) listener_.handle_archive_query(now, id, *query);
     }
     return true;

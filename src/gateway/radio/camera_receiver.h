@@ -38,6 +38,7 @@ struct CameraStatus {
   NodeInfo info;
   // The video source states no clock, so its video may be older than it seems.
   bool is_age_unverified = false;
+  ReserveStatus reserve;
 };
 
 // A gateway's radio side: the mesh endpoint, camera handshakes, decoding, verification and feedback.

@@ -83,6 +83,8 @@ class RtspSource final : public VideoSource {
     return now < receiving_deadline_.load() ? receiving_cause_.load() : GapCause::kCameraSilent;
   }
 
+  void set_power(SourcePower power) override { power_ = power; }
+
  private:
   [[nodiscard]] MonotonicTime convert_capture_time(const CapturedFrame& frame) const {
     return std::max(last_capture_time_ + 1us, frame.capture_time + clock_offset_);
@@ -94,19 +96,26 @@ class RtspSource final : public VideoSource {
     // The first wait keeps a fresh keyframe clear of the start time.
     sleep_for(kMinReconnectDelay);
     while (!stop_token_.stop_requested()) {
-      if (!standby_ && !login_gate_.try_begin_attempt(read_steady_clock())) {
+      if (!standby_ && (power_ == SourcePower::kOff || !login_gate_.try_begin_attempt(read_steady_clock()))) {
         sleep_for(kLoginPollInterval);
         continue;
       }
       const std::string failure = run_session();
+      const bool is_expected = power_ != SourcePower::kOn;
       // Some cameras end a session when another one starts or ends.
-      allows_parallel_sessions_ &= ingest_.get_clock().needs_reconnection() ||
+      allows_parallel_sessions_ &= is_expected || ingest_.get_clock().needs_reconnection() ||
                                    read_steady_clock() >= parallel_session_time_ + kParallelDamageWindow;
       if (stream_) queue_frames(stream_->take_held_frames());
       stream_.reset();
       if (session_) keep_alive_ = std::exchange(session_, nullptr)->get_keep_alive_policy();
       if (stop_token_.stop_requested()) return;
-      if (std::exchange(last_failure_, failure) != failure) queue_warning(failure);
+      if (is_expected) {
+        // A backoff would add to the camera's boot time.
+        reconnect_delay_ = kMinReconnectDelay;
+        timeout_factor_ = 1;
+      } else if (std::exchange(last_failure_, failure) != failure) {
+        queue_warning(failure);
+      }
       ingest_.restart_stream();
       if (standby_) continue;
       sleep_for(reconnect_delay_);
@@ -140,7 +149,10 @@ class RtspSource final : public VideoSource {
   std::string run_session() {
     try {
       start_session();
-      while (!ingest_.get_clock().needs_reconnection()) receive_input();
+      while (!ingest_.get_clock().needs_reconnection()) {
+        if (power_ == SourcePower::kOff) return "the camera is switched off";
+        receive_input();
+      }
       drain_backlog();
       return fmt::format("{}; reconnecting", kDelayWarning);
     } catch (const LoginError& error) {
@@ -279,6 +291,7 @@ class RtspSource final : public VideoSource {
   LoginGate login_gate_;
   // A camera may refuse a second session as it refuses a login, so asking again could lock the account.
   std::atomic<bool> rejects_second_sessions_ = false;
+  std::atomic<SourcePower> power_ = SourcePower::kOn;
 
   // Used by the caller's thread.
   WarningHandler on_warning_;

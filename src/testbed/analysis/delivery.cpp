@@ -14,8 +14,10 @@ bool stops_node(std::string_view action) {
 
 // The product orders a `restart` itself, so the picture must be back in time.
 bool excuses_gap(std::string_view action) {
-  return (stops_node(action) && action != "restart") || action == "slow_source";
+  return (stops_node(action) && action != "restart") || action == "slow_source" || action == "camera_boot";
 }
+
+bool is_camera_off(std::string_view action) { return action == "camera_off"; }
 
 std::size_t find_first_index(const StreamHistory& stream, const Subscription& subscription) {
   const auto first_block = std::ranges::lower_bound(stream.captured, subscription.period.start, {},
@@ -37,6 +39,23 @@ std::vector<Period> subtract_periods(Period window, std::vector<Period> periods)
     window.start = std::max(window.start, period.end);
   }
   return parts;
+}
+
+// The reserve mode excuses a gap only while no viewer but the recording ones subscribes.
+std::vector<Period> find_unwatched_reserve_periods(const History& history, CameraId camera) {
+  const std::vector<Period> off_periods = find_fault_periods(history, {Role::kCamera, camera}, is_camera_off);
+  if (off_periods.empty()) return {};
+  const StreamHistory& stream = history.cameras.at(camera).main;
+  std::vector<Period> watched_periods;
+  for (const auto& [viewer, events] : stream.viewer_events) {
+    if (std::ranges::count(history.recording_viewers, viewer) > 0) continue;
+    for (const Subscription& subscription : find_subscriptions(history, stream, events))
+      watched_periods.push_back(subscription.period);
+  }
+  std::vector<Period> periods;
+  for (const Period period : off_periods)
+    std::ranges::copy(subtract_periods(period, watched_periods), std::back_inserter(periods));
+  return periods;
 }
 
 // `periods` are disjoint and in time order.
@@ -159,6 +178,7 @@ std::vector<Gap> find_gaps(const History& history, CameraId camera_id, std::vect
   std::vector<Period> excluded = std::move(covered_periods);
   std::ranges::copy(find_fault_periods(history, {Role::kCamera, camera_id}, excuses_gap), std::back_inserter(excluded));
   std::ranges::copy(camera.unreachable_periods, std::back_inserter(excluded));
+  std::ranges::copy(find_unwatched_reserve_periods(history, camera_id), std::back_inserter(excluded));
 
   std::vector<Gap> gaps;
   auto first_block = stream.captured.begin();

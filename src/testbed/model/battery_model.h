@@ -4,12 +4,12 @@
 
 namespace ridgeline {
 
-// One relay's battery and solar panel. Hours are those of the batteries' clock, and hour 0 is a sunset.
+// One node's battery and solar panel. Hours are those of the batteries' clock, and hour 0 is a sunset.
 class BatteryModel {
  public:
   explicit BatteryModel(const PowerSettings& settings) : settings_(settings), charge_wh_(settings.battery_wh) {}
 
-  // The power of a running relay over `interval` of the mesh's time.
+  // The power of a running node over `interval` of the mesh's time.
   [[nodiscard]] double compute_load_w(Duration interval, double transmit_s, double wakeup_count) const;
   void advance_to_hour(double hour, double load_w);
 

@@ -9,6 +9,7 @@
 #include "steering/steering_config.h"
 #include "testbed/model/node_configs.h"
 #include "testbed/model/run_outputs.h"
+#include "testbed/simulator/simulated_power_switch.h"
 
 namespace ridgeline {
 namespace {
@@ -81,14 +82,20 @@ std::unique_ptr<Node> make_simulated_camera(const Scenario& scenario, const Topo
   host.get_file_system().set_capacity(scenario.video.spool_disk_bytes);
   CameraConfig config = make_camera_config(scenario, topology, context.id.index);
   config.mesh = mesh;
+  SimulatedPowerSwitch* const power_switch = host.get_power_switch();
+  if (scenario.power) config.reserve = scenario.power->reserve;
+  config.power = {power_switch, [get_node_info = context.get_node_info] { return get_node_info().battery; }};
   if (!scenario.video.is_synthetic()) {
     const std::string& substream = scenario.video.substream_source;
     return make_camera(context, config, open_video_source({.location = scenario.video.source}),
                        substream.empty() ? nullptr : open_video_source({.location = substream}));
   }
+  const auto get_conditions = [&host, power_switch] {
+    const bool is_running = power_switch == nullptr || power_switch->update_boot();
+    return is_running ? host.get_faults().source : SourceConditions{.connection = {.speed = 0, .buffer_duration = 0s}};
+  };
   SyntheticCamera camera = make_synthetic_camera(make_synthetic_source_config(scenario, topology, context.id.index),
-                                                 scenario.video.substream_ratio, context.boot_id,
-                                                 [&host] { return host.get_faults().source; });
+                                                 scenario.video.substream_ratio, context.boot_id, get_conditions);
   return make_camera(context, config, std::move(camera.main_stream), std::move(camera.substream));
 }
 

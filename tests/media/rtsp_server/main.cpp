@@ -121,6 +121,7 @@ struct ServerOptions {
   gboolean uses_udp = FALSE;
   // Requires a user.
   char* pem_file = nullptr;
+  gchar* port = nullptr;
 };
 
 void require_login(GstRTSPServer* server, GstRTSPMediaFactory* factory, const ServerOptions& options) {
@@ -141,11 +142,12 @@ void require_login(GstRTSPServer* server, GstRTSPMediaFactory* factory, const Se
 
 int main(int argc, char** argv) {
   ServerOptions options;
-  const std::array<GOptionEntry, 6> entries{{
+  const std::array<GOptionEntry, 7> entries{{
       {"user", 0, 0, G_OPTION_ARG_STRING, &options.user, "Require a login"},
       {"password", 0, 0, G_OPTION_ARG_STRING, &options.password},
       {"basic", 0, 0, G_OPTION_ARG_NONE, &options.uses_basic, "Use Basic authentication, not Digest"},
       {"udp", 0, 0, G_OPTION_ARG_NONE, &options.uses_udp, "Offer RTP only over UDP, not TCP"},
+      {"port", 0, 0, G_OPTION_ARG_STRING, &options.port, "Instead of a free one"},
       {"tls", 0, 0, G_OPTION_ARG_STRING, &options.pem_file, "A PEM file with a certificate and its key"},
   }};
   GOptionContext* parser = g_option_context_new("PIPELINE FAULT");
@@ -156,7 +158,7 @@ int main(int argc, char** argv) {
 
   GstRTSPServer* server = gst_rtsp_server_new();
   gst_rtsp_server_set_address(server, "127.0.0.1");
-  gst_rtsp_server_set_service(server, "0");
+  gst_rtsp_server_set_service(server, options.port != nullptr ? options.port : "0");
   GstRTSPMediaFactory* factory = gst_rtsp_media_factory_new();
   gst_rtsp_media_factory_set_launch(factory, argv[1]);
   gst_rtsp_media_factory_set_protocols(factory, options.uses_udp ? GST_RTSP_LOWER_TRANS_UDP : GST_RTSP_LOWER_TRANS_TCP);

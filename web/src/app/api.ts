@@ -35,6 +35,9 @@ export interface Camera {
   stall_cause: WireCause | null;
   /** Set while only the substream arrives. */
   reduced_quality_cause: WireCause | null;
+  /** Why the node keeps its camera on, whatever its battery. */
+  reserve_fault?: string | null;
+  last_picture?: string | null;
   last_picture_age_ms: number | null;
   gateway: number | null;
   route: string[];
@@ -158,6 +161,7 @@ export interface TimelineReply {
   /** Footage with too many holes to list. If `complete`, these are also all of `unavailable`. */
   partial?: Spans;
   complete?: boolean;
+  reserve?: Spans;
   estimated_dates?: Spans;
   unchecked_dates?: Spans;
 }

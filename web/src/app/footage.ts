@@ -23,6 +23,8 @@ export interface Footage {
   unavailable: Span[];
   /** The archive has confirmed that it holds nothing. */
   gaps: Span[];
+  /** The camera was switched off to spare its battery. These are not among the gaps. */
+  reserve: Span[];
   /** Saved footage whose dates are estimates. */
   estimated: Span[];
   /** Saved footage whose dates may be estimates: during an upgrade, the archive cannot tell. */
@@ -46,10 +48,11 @@ export function parseFootage(reply: TimelineReply, range: Span): Footage {
     partial: (reply.partial ?? []).map(parseSpan),
     unavailable: reply.complete ? [] : reply.unavailable.map(parseSpan),
     gaps: [],
+    reserve: (reply.reserve ?? []).map(parseSpan),
     estimated: (reply.estimated_dates ?? []).map(parseSpan),
     unchecked: (reply.unchecked_dates ?? reply.spans).map(parseSpan),
   };
-  const listed = [...footage.saved, ...footage.partial, ...footage.unavailable].sort(
+  const listed = [...footage.saved, ...footage.partial, ...footage.unavailable, ...footage.reserve].sort(
     (left, right) => left.beginUtcMs - right.beginUtcMs,
   );
   let beginUtcMs = range.beginUtcMs;
@@ -63,13 +66,14 @@ export function parseFootage(reply: TimelineReply, range: Span): Footage {
 
 /** `futureMs` is the length of the range's part after the present, if positive. */
 export function describeFootage(footage: Footage, futureMs: number): string {
-  const { saved, partial, gaps, unavailable, estimated, unchecked } = footage;
+  const { saved, partial, gaps, reserve, unavailable, estimated, unchecked } = footage;
   const formatTotal = (spans: Span[]): string =>
     formatDuration(spans.reduce((sum, span) => sum + getDurationMs(span), 0));
   return [
     saved.length > 0 ? `${formatTotal(saved)} of footage.` : unavailable.length + partial.length === 0 && "No footage.",
     partial.length > 0 && `${formatTotal(partial)} of footage with many gaps.`,
     gaps.length > 0 && `${formatTotal(gaps)} missing in ${gaps.length} ${gaps.length === 1 ? "gap" : "gaps"}.`,
+    reserve.length > 0 && `${formatTotal(reserve)} in reserve mode.`,
     unavailable.length > 0 && `The archive cannot confirm ${formatTotal(unavailable)}.`,
     estimated.length > 0 && `The times of ${formatTotal(estimated)} are estimates.`,
     unchecked.length > 0 && `The times of ${formatTotal(unchecked)} may be estimates.`,

@@ -1,5 +1,13 @@
 // The counterpart of src/client/stream_cursor.cpp. docs/wired-protocol.md states the rules.
-import type { Block, StreamMedia, StreamPosition, StreamStart, SubscriptionOptions, WireCause } from "./messages";
+import {
+  type Block,
+  isReserveCause,
+  type StreamMedia,
+  type StreamPosition,
+  type StreamStart,
+  type SubscriptionOptions,
+  type WireCause,
+} from "./messages";
 
 /** A picture is live for this long after its capture. */
 export const LIVE_DEADLINE_MS = 2000;
@@ -213,7 +221,9 @@ export class StreamCursor {
 
   private reportMissing(first: bigint, last: bigint, cause: WireCause): void {
     if (this.options.isKeyframesOnly || first > last) return;
-    this.events.push({ type: "missing", first, last, cause });
+    // Block headers keep to the causes that every version reads.
+    const isReserve = cause === "camera_silent" && isReserveCause(this.stallCause);
+    this.events.push({ type: "missing", first, last, cause: isReserve ? "reserve" : cause });
     if (!this.options.hasRecoveredBlocks) return;
     this.recoverableRanges = [...this.recoverableRanges, { first, last }].slice(-MAX_RECOVERABLE_RANGE_COUNT);
   }

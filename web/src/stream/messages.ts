@@ -16,8 +16,12 @@ export const WIRE_CAUSES = [
   "waiting_for_keyframe",
   "login_rejected",
   "source_late",
+  "reserve",
+  "reserve_waking",
 ] as const;
 export type WireCause = (typeof WIRE_CAUSES)[number];
+
+export const isReserveCause = (cause: string | null): boolean => cause === "reserve" || cause === "reserve_waking";
 
 /** In wire order. */
 export const STREAM_KINDS = ["main", "substream"] as const;

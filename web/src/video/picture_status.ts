@@ -59,6 +59,15 @@ export const CAUSE_TEXTS: Record<Cause, { title: string; explanation: string }> 
     explanation:
       "Video gets from the camera to its radio too late to be live, but is archived. If this lasts, check the camera's cable, or lower its bitrate.",
   },
+  reserve: {
+    title: "Reserve",
+    explanation:
+      "The site's battery is low, so the camera is off except for periodic stills. Watching it switches it on.",
+  },
+  reserve_waking: {
+    title: "Waking from reserve",
+    explanation: "The camera was off to spare its battery. It is switched on, and video starts once it has booted.",
+  },
   slow_computer: {
     title: "Computer too slow",
     explanation: "This computer does not decode the video in time. Watch fewer cameras.",

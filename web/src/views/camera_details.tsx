@@ -9,6 +9,7 @@ import { formatDuration } from "../app/time_text";
 import { showError } from "../app/toast";
 import { diagnoseRoute, type Diagnosis, formatRelayLoad } from "../map/diagnosis";
 import { getLinkColor } from "../map/map_painter";
+import { isReserveCause } from "../stream/messages";
 import { CAUSE_TEXTS } from "../video/picture_status";
 
 const HOP_STATE_TEXTS = { up: "", silent: "silent", unknown: "no report yet" };
@@ -109,7 +110,8 @@ export function CameraDetails({ camera }: { camera: Camera }): JSX.Element {
           <strong>
             {!camera.stall_cause && "Reduced quality: "}
             {CAUSE_TEXTS[cause].title}
-            {ageMs !== null && ` for ${formatDuration(ageMs)}`}
+            {ageMs !== null &&
+              (isReserveCause(cause) ? `: still from ${formatDuration(ageMs)} ago` : ` for ${formatDuration(ageMs)}`)}
           </strong>
           <p>{CAUSE_TEXTS[cause].explanation}</p>
           <p>{describeFinding(backend, diagnosis)}</p>
@@ -122,6 +124,7 @@ export function CameraDetails({ camera }: { camera: Camera }): JSX.Element {
           Bearing: bearingDeg !== null && `${Math.round(bearingDeg)}°`,
           "Loss on the route": cause !== "no_route" && formatPercent(camera.symbol_loss),
           "Keyframe interval": camera.gop_ms > 0 && formatDuration(camera.gop_ms),
+          "Reserve mode fault": camera.reserve_fault?.replaceAll("_", " ") ?? false,
           "Not yet archived": `${(camera.unsaved_bytes / 1e6).toFixed(1)} MB`,
         }}
       />

@@ -58,7 +58,7 @@ export function useFrames(path: string, newestFirstTimes: string[]): Frame[] | n
   return frames;
 }
 
-function drawFrame(
+export function drawFrame(
   canvas: HTMLCanvasElement,
   bitmap: ImageBitmap,
   marked: Detection["box"] | undefined,

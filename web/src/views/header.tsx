@@ -9,6 +9,7 @@ import { logOut } from "../app/session";
 import { formatClock, formatZoneOffset } from "../app/time_text";
 import { showToast } from "../app/toast";
 import { isSoundBlocked } from "../incidents/alarm_sound";
+import { isReserveCause } from "../stream/messages";
 
 const TABS = [
   ["wall", "Wall"],
@@ -141,7 +142,8 @@ function Health(): JSX.Element {
       </div>
     );
   }
-  const darkCount = cameras.filter((camera) => camera.stall_cause).length;
+  const reserveCount = cameras.filter((camera) => isReserveCause(camera.stall_cause)).length;
+  const darkCount = cameras.filter((camera) => camera.stall_cause).length - reserveCount;
   const reducedCount = cameras.filter((camera) => camera.reduced_quality_cause).length;
   const gatewayProblems = listGatewayProblems(status);
   const upGatewayCount = status.peers.filter((peer) => peer.up).length + 1;
@@ -157,9 +159,12 @@ function Health(): JSX.Element {
       <a
         href={formatRoute({ view: "map" })}
         class="indicator"
-        data-level={darkCount > 0 ? "poor" : reducedCount > 0 ? "fair" : "good"}
+        data-level={darkCount > 0 ? "poor" : reducedCount + reserveCount > 0 ? "fair" : "good"}
       >
-        {darkCount > 0 ? `${darkCount} of ${cameras.length} cameras dark` : `${cameras.length} cameras live`}
+        {darkCount > 0
+          ? `${darkCount} of ${cameras.length} cameras dark`
+          : `${cameras.length - reserveCount} cameras live`}
+        {reserveCount > 0 && `, ${reserveCount} in reserve`}
         {reducedCount > 0 && `, ${reducedCount} reduced`}
       </a>
       <Indicator

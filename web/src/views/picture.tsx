@@ -4,11 +4,13 @@ import { useBackend } from "../app/backend";
 import { isPageVisible, startFrameLoop, useElementSize, useLatest } from "../app/hooks";
 import { formatDuration } from "../app/time_text";
 import { getNowMs } from "../stream/clock";
+import { isReserveCause } from "../stream/messages";
 import { LivePlayer } from "../video/live_player";
 import { CAUSE_TEXTS, type PictureStatus, STARTING_STATUS } from "../video/picture_status";
 import { CanvasSurface, createLiveSurface } from "../video/surface";
 import { type Thumbnail, THUMBNAIL_LABEL_INTERVAL_MS } from "../video/thumbnail_poller";
 import { BearingOverlay } from "./bearings";
+import { ReserveStill } from "./reserve_still";
 
 const LIVE_LABEL_INTERVAL_MS = 500;
 const UNVERIFIED_AGE_TEXT =
@@ -90,18 +92,23 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
   const holder = backend.camerasById.value.get(camera)?.steering?.holder;
   const isAgeUnverified = status.ageMs !== null && backend.camerasById.value.get(camera)?.age_unverified;
   const isUnlisted = backend.cameras.value !== null && !backend.camerasById.value.has(camera);
+  const reserveTitle = status.state === "stalled" && isReserveCause(status.cause) && CAUSE_TEXTS[status.cause].title;
+  const stillTime = reserveTitle && backend.camerasById.value.get(camera)?.last_picture;
   return (
-    <div class="picture" data-camera={camera} data-state={status.state}>
+    <div class="picture" data-reserve={reserveTitle ? "" : undefined} data-camera={camera} data-state={status.state}>
       <div class="screen" ref={props.screen} />
       {isUnlisted && status.state === "stalled" ? (
         <Notice
           title="Not in service"
           detail="The gateway has no key for this camera. Saved footage stays available."
         />
+      ) : stillTime ? (
+        <ReserveStill key={camera} camera={camera} captureTime={stillTime} title={reserveTitle} />
       ) : (
         <StatusNotice status={status} />
       )}
-      <BearingOverlay camera={camera} screen={props.screen.current} />
+      {/* The screen's pose is not that of a still. */}
+      {!stillTime && <BearingOverlay camera={camera} screen={props.screen.current} />}
       {recentGap && (
         <span class="recent-gap">
           {formatDuration(recentGap.durationMs)} gap: {CAUSE_TEXTS[recentGap.cause].title.toLowerCase()}
@@ -116,13 +123,13 @@ function Picture(props: { camera: number; status: PictureStatus; screen: RefObje
         </span>
         {backend.camerasById.value.get(camera)?.pinned && <span class="tag">Pinned</span>}
         {holder && <span class="tag">{holder} is steering</span>}
-        <span class="state">{STATE_LABELS[status.state]}</span>
+        <span class="state">{reserveTitle ? "Reserve" : STATE_LABELS[status.state]}</span>
         {isAgeUnverified && (
           <span class="unverified" title={UNVERIFIED_AGE_TEXT}>
             age unverified
           </span>
         )}
-        {status.ageMs !== null && (
+        {status.ageMs !== null && !stillTime && (
           <span class="age" title="Time since this picture was captured">
             {formatDuration(roundAgeUp(status.ageMs))}
           </span>

@@ -168,6 +168,7 @@ export function Timeline(props: Props): JSX.Element {
           {!!footage?.estimated.length && <span class="swatch estimated">Estimated time</span>}
           {!!footage?.unchecked.length && <span class="swatch unchecked">Time may be an estimate</span>}
           {!!footage?.partial.length && <span class="swatch partial">Many gaps</span>}
+          {!!footage?.reserve.length && <span class="swatch reserve">Reserve</span>}
           <span class="swatch gaps">Gap</span>
           <span class="swatch unavailable">Archive unavailable</span>
           {props.holds.length > 0 && <span class="swatch held">Held</span>}

@@ -92,6 +92,7 @@ export function TimelineTrack({
     >
       <svg>
         <rect class="background" width="100%" height={TRACK_HEIGHT_PX} />
+        <path class="reserve" d={formatPath(footage?.reserve, MIN_GAP_WIDTH_PX)} />
         <path class="saved" d={formatPath(footage?.saved)} />
         <pattern id="hatch" width={6} height={6} patternUnits="userSpaceOnUse" patternTransform="rotate(45)">
           <rect class="saved" width={6} height={6} />
@@ -121,6 +122,7 @@ export function TimelineTrack({
             ? ", estimated time"
             : footage?.unchecked.some(isHovered) && ", time may be an estimate"}
           {footage?.partial.some(isHovered) && ", many gaps; zoom in to see them"}
+          {footage?.reserve.some(isHovered) && ", reserve mode"}
           {hoveredGap && `, gap of ${formatDuration(getDurationMs(hoveredGap))}`}
         </span>
       )}

@@ -46,6 +46,17 @@ describe("details", () => {
     assert.ok(await page.getByText("Drag to select").evaluate((hint) => hint.scrollWidth <= hint.clientWidth));
   });
 
+  it("draws the reserve mode's time as no gap", async (test) => {
+    const reserve = [{ begin: new Date(Date.now() - 86_400_000), end: new Date(Date.now() + 86_400_000) }];
+    const json = { spans: [], unavailable: [], reserve, complete: true };
+    const page = await fixture.openConsole(test, "#/camera/0", (blank) =>
+      blank.route("**/timeline?*", (route) => route.fulfill({ json })),
+    );
+    await page.locator(".swatch.reserve").waitFor();
+    const paths = await Promise.all(["reserve", "gaps"].map((name) => page.getAttribute(`path.${name}`, "d")));
+    assert.deepEqual(paths.map(Boolean), [true, false]);
+  });
+
   it("keeps the next group's name during a slow save, and confirms the save", async (test) => {
     const page = await fixture.openConsole(test, "#/wall?cameras=0");
     const saving = new Promise<Route>((resolve) => {

@@ -154,7 +154,8 @@ it("lays tiles out to suit the screen", () => {
 
 it("calls neither an unanswered range empty nor a future one missing", () => {
   const spans = [{ beginUtcMs: 0, endUtcMs: 20_000 }];
-  const empty = { saved: [], partial: [], gaps: [], unavailable: [], estimated: [], unchecked: [] };
+  const empty = { saved: [], partial: [], gaps: [], reserve: [], unavailable: [], estimated: [], unchecked: [] };
+  assert.equal(describeFootage({ ...empty, reserve: spans }, 0), "No footage. 20 s in reserve mode.");
   assert.equal(describeFootage({ ...empty, partial: spans }, 0), "20 s of footage with many gaps.");
   assert.equal(describeFootage({ ...empty, unavailable: spans }, 0), "The archive cannot confirm 20 s.");
   assert.equal(
