@@ -310,6 +310,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
                       live_bytes_ + traffic.carried_bytes, traffic.delivered_bytes, connections.get_acked_bytes(),
                       carriable_bytes_, monitor.is_interrupted(now), connections.get_feed_bytes()});
     archive->set_store_rate_limit(now, budget.get_archive_limit(now));
+    uplink.set_feed_timely(budget.is_feed_timely());
     uplink.set_link_busy(std::max(archive_delay, subscriber_delay) >= kBusyLinkDelay && !budget.is_making_room() &&
                          !budget.is_draining_backlog(now));
     // Without viewer gateways, a watched camera crosses the link at least twice, and saving alone may keep up.

@@ -329,7 +329,8 @@ void StreamHub::set_incident_cameras(MonotonicTime now, std::set<CameraId> camer
 
 std::optional<GatewayId> StreamHub::choose_location(MonotonicTime now, CameraId camera) const {
   const std::optional<GatewayId> source = directory_.get_record(camera).find_gateway();
-  if (!monitor_.has_radio()) return monitor_.find_substitute(camera, source, /*is_popular=*/count_viewers(camera) >= 2);
+  if (!monitor_.has_radio())
+    return monitor_.find_substitute(camera, source, /*is_popular=*/cameras_.at(camera).subscribers.size() >= 2);
   if (const auto distributor = monitor_.find_distributor(camera, source)) return distributor;
   const auto server = source == self_ ? offload_.find_ready_server(now, camera) : directory_.find_remote_server(camera);
   return server ? server : source;

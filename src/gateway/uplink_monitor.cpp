@@ -143,7 +143,8 @@ void UplinkMonitor::poll(MonotonicTime now, std::uint64_t delivered_bytes, const
   const bool has_retry_failed = !hold_down_.is_waiting(now) && now - hold_down_.get_end_time() < kRetryDuration &&
                                 has_backlog(now) && unsaved_blocks_.front().time > interruption_time_ &&
                                 now - unsaved_blocks_.front().time >= kMaxRetryLatency;
-  const bool is_own_fault = is_majority_without(&PeerState::lag_end_time, &PeerState::slow_end_time);
+  const bool is_own_fault =
+      !is_feed_timely_ && is_majority_without(&PeerState::lag_end_time, &PeerState::slow_end_time);
   const bool is_lagging =
       get_save_state(now) != SaveState::kNormal && slowdown_.get_gradual_growth() >= kSaturatedGrowth;
   camera_offload_.poll(now, delivered_bytes, is_link_busy_ && has_quorum_ && !is_interrupted, is_lagging,

@@ -29,6 +29,8 @@ class UplinkMonitor {
   void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
   // Whether blocks queue in the network, with no viewers left to shed. Otherwise a lag says nothing about its capacity.
   void set_link_busy(bool is_busy) { is_link_busy_ = is_busy; }
+  // As in ViewerBudget.
+  void set_feed_timely(bool is_timely) { is_feed_timely_ = is_timely; }
   // As in CameraOffload.
   void set_watchable_rate(std::optional<double> rate) { camera_offload_.set_watchable_rate(rate); }
 
@@ -94,6 +96,7 @@ class UplinkMonitor {
   CameraOffload camera_offload_;
   bool has_quorum_ = true;
   bool is_link_busy_ = false;
+  bool is_feed_timely_ = false;
   bool is_too_slow_ = false;
 };
 

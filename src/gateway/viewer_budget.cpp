@@ -28,6 +28,8 @@ constexpr double kBacklogFactor = 1.3;
 // Of the video that viewer gateways pass on, while that is delayed. Each block that they miss crosses the link twice.
 constexpr double kMinBacklogShare = 0.05;
 constexpr double kMinCarriedShare = 0.5;
+// All of the live video, less the noise of two means.
+constexpr double kMinFeedShare = 0.9;
 // The capacity grows by this share, times the intervals since the last episode: 7% after 2 s, and twofold after 6 s.
 constexpr double kProbeAcceleration = 0.0015;
 // By then, what the subscribers had in flight has left the link.
@@ -53,6 +55,10 @@ bool ViewerBudget::is_draining_backlog(MonotonicTime now) const {
   return get_archive_limit(now) && !(are_subscribers_delayed_ && carriable_share_ > kMinCarriedShare);
 }
 
+bool ViewerBudget::is_feed_timely() const {
+  return !are_subscribers_delayed_ && mean_feed_rate_ > kMinFeedShare * mean_live_rate_;
+}
+
 void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   min_delay_ = std::min(min_delay_, sample.archive_queue_delay);
   if (now - interval_start_time_ < kInterval) return;
@@ -60,6 +66,8 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   const Sample start = std::exchange(interval_start_, sample);
   const double archive_rate = static_cast<double>(sample.archive_bytes - start.archive_bytes) / elapsed_s;
   const double subscriber_rate = static_cast<double>(sample.subscriber_bytes - start.subscriber_bytes) / elapsed_s;
+  const double feed_rate = static_cast<double>(sample.feed_bytes - start.feed_bytes) / elapsed_s;
+  mean_feed_rate_ += kMeanWeight * (feed_rate - mean_feed_rate_);
   mean_live_rate_ +=
       kMeanWeight * (static_cast<double>(sample.live_bytes - start.live_bytes) / elapsed_s - mean_live_rate_);
   if (const auto live_bytes = static_cast<double>(sample.live_bytes - start.live_bytes); live_bytes > 0) {
@@ -82,8 +90,7 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   const double reserved_rate = (is_delayed ? kDrainFactor : 1) * mean_live_rate_;
   if (is_delayed && now >= archive_limit_end_time_ && archive_rate < kMinProgressFactor * mean_live_rate_ &&
       !backoff_.is_waiting(now))
-    return continue_episode(now, archive_rate, subscriber_rate,
-                            static_cast<double>(sample.feed_bytes - start.feed_bytes) / elapsed_s);
+    return continue_episode(now, archive_rate, subscriber_rate, feed_rate);
   episode_ = {};
   if (!capacity_) return;
   // The copies no longer queue, so a limit that leaves so little may be out of date. If not, the next episode restores

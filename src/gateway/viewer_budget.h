@@ -53,6 +53,8 @@ class ViewerBudget {
   [[nodiscard]] bool is_draining_backlog(MonotonicTime now) const;
   // Whether the copies queue, but may yet get what the subscribers use.
   [[nodiscard]] bool is_making_room() const;
+  // Whether viewer gateways get the live video without delay. Then the link is not why it is saved late.
+  [[nodiscard]] bool is_feed_timely() const;
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
@@ -76,6 +78,7 @@ class ViewerBudget {
   // Kept through an interruption, in which viewer gateways lose their subscriptions.
   double carriable_share_ = 0;
   double mean_total_rate_ = 0;
+  double mean_feed_rate_ = 0;
   double link_rate_ = 0;
   std::uint64_t limit_count_ = 0;
   bool are_subscribers_delayed_ = false;

@@ -18,8 +18,8 @@ class SlowHost : public ::testing::Test {
     cluster.run_for(1500ms);
     for (CameraId camera = 0; camera < kCameraCount; ++camera) cluster.add_camera(camera, 0).block_bytes = 20'000;
     for (GatewayId index = 0; index < 8; ++index) {
-      std::vector<GatewayId> gateways;
-      for (GatewayId offset = 0; offset < 4; ++offset) gateways.push_back(kFirstViewerGateway + (index + offset) % 4);
+      std::vector<GatewayId> gateways{2, 3, 4, 5};
+      std::ranges::rotate(gateways, gateways.begin() + index % 4);
       viewers.push_back(&cluster.add_viewer(gateways));
       for (CameraId camera = 0; camera < kCameraCount; ++camera) viewers.back()->subscribe(camera);
     }
@@ -113,8 +113,8 @@ TEST_F(SlowHost, OverloadedViewerGatewayHandsOnWorkAndTakesItBackOnceItHasRoom) 
 }
 
 TEST_F(SlowHost, StallsOfAllHostsAtOnceMoveNothing) {
-  std::vector<WiredEndpoint::Status*> hosts;
-  for (GatewayId gateway = 0; gateway < kGatewayCount; ++gateway) hosts.push_back(&cluster.get_status(gateway));
+  std::vector<WiredEndpoint::Status*> hosts(kGatewayCount);
+  for (GatewayId gateway = 0; gateway < kGatewayCount; ++gateway) hosts[gateway] = &cluster.get_status(gateway);
   run_with_stalls(hosts, 250ms, 100ms, 3s);
   EXPECT_EQ(sum_metric("host_work_share"), kGatewayCount);
 }
@@ -124,6 +124,26 @@ TEST_F(SlowHost, StallsOfArchiveNodesLimitNoViewerAndMoveNoCamera) {
                   10ms, 8s);
   EXPECT_EQ(sum_metric("uplink_viewer_limits_total"), 0);
   EXPECT_EQ(sum_metric("uplink_camera_moves_total"), 0);
+  expect_all_video(fault_time);
+}
+
+TEST_F(SlowHost, ArchiveNodesThatSaveUnderHalfOfTheVideoIsolateNoGateway) {
+  for (const std::uint32_t node : {0, 1})
+    cluster.get_archive_host(node).endpoint->status.link_rate = DataRate{3'000'000};
+  for (int step = 0; step < 100; ++step) {
+    cluster.run_for(100ms);
+    ASSERT_EQ(cluster.get_receiver(0).isolation, Isolation::kNone) << step;
+  }
+  EXPECT_EQ(sum_metric("uplink_camera_moves_total"), 0);
+  expect_all_video(fault_time);
+}
+
+TEST_F(SlowHost, ViewerWhoseHostStallsWithinTheDeadlineLosesNothing) {
+  for (auto& [id, camera] : cluster.cameras) camera.block_bytes = 200'000;
+  cluster.run_for(1s);
+  WiredEndpoint::Status& host = viewers[0]->host.endpoint->status;
+  host.read_rate = DataRate{1'000'000'000};
+  for (const Duration stall : {150ms, 300ms, 450ms, 600ms}) run_with_stalls({&host}, stall, stall / 2, 3s);
   expect_all_video(fault_time);
 }
 
@@ -150,8 +170,8 @@ TEST(SlowRadioGateway, IsNotTakenForASlowLink) {
 
 std::vector<double> compute_work_shares(std::vector<ViewerGateway> gateways) {
   assign_work_shares(gateways);
-  std::vector<double> shares;
-  for (const ViewerGateway& gateway : gateways) shares.push_back(gateway.work_share);
+  std::vector<double> shares(gateways.size());
+  std::ranges::transform(gateways, shares.begin(), &ViewerGateway::work_share);
   return shares;
 }
 

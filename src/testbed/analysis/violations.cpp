@@ -89,6 +89,7 @@ class StreamChecker {
   void check_all() {
     check_numbering();
     for (const auto& [viewer, events] : stream_.viewer_events) {
+      checked_viewer_ = viewer;
       check_deliveries(viewer, events);
       for (const ViewerEvent& event : events) check_claimed_times(viewer, event);
       for (const Subscription& subscription : find_subscriptions(history_, stream_, events)) {
@@ -96,6 +97,7 @@ class StreamChecker {
         check_notices(viewer, subscription);
       }
     }
+    checked_viewer_.reset();
     if (is_substream_) return;
     for (const auto* blocks : {&stream_.captured, &stream_.uncaptured}) {
       for (const BlockHistory& block : *blocks) {
@@ -119,7 +121,7 @@ class StreamChecker {
         fmt::format("time_us {}, camera {}{}: {}", time.count(), camera_id_, is_substream_ ? " substream" : "",
                     fmt::format(format, std::forward<Arguments>(arguments)...));
     if (slot == tally.examples.size() && slot < kExampleCount) tally.examples.emplace_back();
-    if (slot < kExampleCount) tally.examples[slot] = {time, camera_id_, description};
+    if (slot < kExampleCount) tally.examples[slot] = {time, camera_id_, is_substream_, checked_viewer_, description};
     if (!is_first) return;
     tally.first_time = time;
     tally.first_description = description;
@@ -377,6 +379,7 @@ class StreamChecker {
   const Exemptions& exemptions_;
   const std::set<CameraId>& contending_cameras_;
   Violations& violations_;
+  std::optional<std::uint32_t> checked_viewer_;
 };
 
 // A gateway's file that lacks lines hides `saved` events, and no violation would reveal that.

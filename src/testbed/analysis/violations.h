@@ -30,6 +30,9 @@ inline constexpr std::array<std::string_view, 12> kViolationNames = {
 struct ViolationExample {
   Time time{};
   CameraId camera = 0;
+  bool is_substream = false;
+  // Empty unless the violation concerns one viewer's events.
+  std::optional<std::uint32_t> viewer;
   std::string description;
 };
 

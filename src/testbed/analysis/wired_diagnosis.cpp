@@ -26,8 +26,9 @@ const ViewerEvent* find_notice(std::span<const ViewerEvent> events, const BlockH
   return stall;
 }
 
-// One line with what the gateways and the recording viewers did with `block`. Delays count from its capture.
-std::string trace_block(const History& history, const StreamHistory& stream, const BlockHistory& block) {
+// One line with what the gateways and `viewers` did with `block`. Delays count from its capture.
+std::string trace_block(const History& history, const StreamHistory& stream, const BlockHistory& block,
+                        std::span<const std::uint32_t> viewers) {
   const auto format_delay = [&](Time time) {
     return fmt::format("{:+.0f} ms", to_milliseconds(time - block.capture.time));
   };
@@ -36,7 +37,7 @@ std::string trace_block(const History& history, const StreamHistory& stream, con
                   block.capture.is_keyframe ? ", keyframe" : "", block.is_shed ? ", shed" : "");
   for (const NodeEvent& decode : block.decoded)
     text += fmt::format("; decoded by gateway {} {}", decode.index, format_delay(decode.time));
-  for (const std::uint32_t viewer : history.recording_viewers) {
+  for (const std::uint32_t viewer : viewers) {
     const std::vector<ViewerEvent>& events = stream.viewer_events.at(viewer);
     text += fmt::format("; viewer {}:", viewer);
     for (const ViewerEvent& event : events) {
@@ -56,11 +57,14 @@ Json describe_violations(const History& history, const Violations& violations) {
   Json kinds = Json::object();
   for (std::size_t index = 0; index < violations.size(); ++index) {
     for (const ViolationExample& example : violations[index].examples) {
-      const StreamHistory& stream = history.cameras.at(example.camera).main;
+      const CameraHistory& camera = history.cameras.at(example.camera);
+      const StreamHistory& stream = example.is_substream ? camera.substream : camera.main;
+      const std::vector<std::uint32_t> viewers =
+          example.viewer ? std::vector{*example.viewer} : history.recording_viewers;
       const Period window{example.time - kTraceLead, example.time + kTraceLength};
       Json blocks = Json::array();
       for (const BlockHistory& block : stream.captured) {
-        if (window.contains(block.capture.time)) blocks.push_back(trace_block(history, stream, block));
+        if (window.contains(block.capture.time)) blocks.push_back(trace_block(history, stream, block, viewers));
       }
       kinds[kViolationNames[index]].push_back({{"description", example.description}, {"blocks", blocks}});
     }
@@ -137,7 +141,8 @@ Json diagnose_wired_side(const History& history, std::span<const RecordingFigure
     if (index++ * kLossExampleCount < examples.size() * viewer_counts.size()) continue;
     const auto [camera, block] = key;
     examples.push_back(
-        fmt::format("camera {}, {}", camera, trace_block(history, history.cameras.at(camera).main, *block)));
+        fmt::format("camera {}, {}", camera,
+                    trace_block(history, history.cameras.at(camera).main, *block, history.recording_viewers)));
   }
   return {{kLostAfterDecoding,
            {{"by_cause", cause_counts},
