@@ -147,6 +147,26 @@ TEST_F(SlowHost, ViewerWhoseHostStallsWithinTheDeadlineLosesNothing) {
   expect_all_video(fault_time);
 }
 
+// Viewer gateway 3 is behind when it moves to the new distributor, which has started at a later position.
+TEST_F(SlowHost, NewDistributorServesAGatewayThatIsFurtherBehind) {
+  cluster.get_partitioned_peers(3) = {{Role::kGateway, 2}};
+  cluster.run_for(200ms);
+  cluster.get_status(3).is_running = false;
+  cluster.kill_gateway(2);
+  cluster.run_for(150ms);
+  cluster.get_status(3).is_running = true;
+  cluster.run_for(3s);
+  expect_all_video(fault_time);
+}
+
+TEST_F(SlowHost, ViewerGatewayWhoseCopiesAreDelayedDoesNotLimitItsViewers) {
+  for (std::uint32_t node = 0; node < 3; ++node)
+    cluster.get_archive_host(node).endpoint->peer_read_rates[{Role::kGateway, 2}] = DataRate{500'000};
+  cluster.run_for(5s);
+  EXPECT_EQ(sum_metric("uplink_viewer_limits_total"), 0);
+  expect_all_video(fault_time);
+}
+
 // Its connections queue as behind a slow link, but the stalls explain that.
 TEST(SlowRadioGateway, IsNotTakenForASlowLink) {
   TestCluster cluster(2);
