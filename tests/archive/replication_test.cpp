@@ -204,6 +204,25 @@ TEST(ArchiveReplication, LargeClusterKeepsThreeCopiesOnTheReplicas) {
   }
 }
 
+TEST(StoreTraffic, BlocksThatWaitAtOneStalledNodeAreNoQueueOfTheGatewaysLink) {
+  ArchiveCluster cluster;
+  ASSERT_TRUE(cluster.run_until_reconciled());
+  cluster.store_cameras(9, 0, 10);
+  cluster.run_for(500ms);
+  // Three of these blocks wait at node 1.
+  cluster.get_status(1).is_running = false;
+  cluster.store_cameras(9, 10, 11, 20ms);
+  // A pause of the other two nodes then delays the median ping.
+  const std::uint64_t delivered_bytes = cluster.get_client().get_store_traffic(cluster.get_time()).delivered_bytes;
+  cluster.get_status(0).is_running = cluster.get_status(2).is_running = false;
+  cluster.run_for(130ms);
+  cluster.get_status(0).is_running = cluster.get_status(2).is_running = true;
+  cluster.run_for(3ms);
+  const StoreTraffic traffic = cluster.get_client().get_store_traffic(cluster.get_time());
+  ASSERT_EQ(traffic.delivered_bytes, delivered_bytes);
+  EXPECT_EQ(to_milliseconds(traffic.queue_delay), 0);
+}
+
 TEST(ArchiveNodeConfig, ErrorNamesParameterAndValue) {
   EXPECT_THAT(
       [] {

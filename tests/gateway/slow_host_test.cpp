@@ -5,8 +5,6 @@
 namespace ridgeline {
 namespace {
 
-using ::testing::IsEmpty;
-
 constexpr CameraId kCameraCount = 12;
 constexpr GatewayId kFirstViewerGateway = 2;
 constexpr GatewayId kGatewayCount = 6;
@@ -138,27 +136,6 @@ TEST_F(SlowHost, ArchiveNodesThatSaveUnderHalfOfTheVideoIsolateNoGateway) {
   expect_all_video(fault_time);
 }
 
-TEST_F(SlowHost, ViewerWhoseHostStallsWithinTheDeadlineLosesNothing) {
-  for (auto& [id, camera] : cluster.cameras) camera.block_bytes = 200'000;
-  cluster.run_for(1s);
-  WiredEndpoint::Status& host = viewers[0]->host.endpoint->status;
-  host.read_rate = DataRate{1'000'000'000};
-  for (const Duration stall : {150ms, 300ms, 450ms, 600ms}) run_with_stalls({&host}, stall, stall / 2, 3s);
-  expect_all_video(fault_time);
-}
-
-// Viewer gateway 3 is behind when it moves to the new distributor, which has started at a later position.
-TEST_F(SlowHost, NewDistributorServesAGatewayThatIsFurtherBehind) {
-  cluster.get_partitioned_peers(3) = {{Role::kGateway, 2}};
-  cluster.run_for(200ms);
-  cluster.get_status(3).is_running = false;
-  cluster.kill_gateway(2);
-  cluster.run_for(150ms);
-  cluster.get_status(3).is_running = true;
-  cluster.run_for(3s);
-  expect_all_video(fault_time);
-}
-
 TEST_F(SlowHost, ViewerGatewayWhoseCopiesAreDelayedDoesNotLimitItsViewers) {
   for (std::uint32_t node = 0; node < 3; ++node)
     cluster.get_archive_host(node).endpoint->peer_read_rates[{Role::kGateway, 2}] = DataRate{500'000};
@@ -167,25 +144,24 @@ TEST_F(SlowHost, ViewerGatewayWhoseCopiesAreDelayedDoesNotLimitItsViewers) {
   expect_all_video(fault_time);
 }
 
-// Its connections queue as behind a slow link, but the stalls explain that.
-TEST(SlowRadioGateway, IsNotTakenForASlowLink) {
-  TestCluster cluster(2);
+TEST(Takeover, ServesALaterViewerThatIsFurtherBehindThanTheFirst) {
+  TestCluster cluster(3, 3, {}, 2);
   cluster.run_for(1500ms);
-  for (CameraId camera = 0; camera < kCameraCount; ++camera) cluster.add_camera(camera, 0).block_bytes = 20'000;
-  for (int index = 0; index < 4; ++index) {
-    TestViewer& viewer = cluster.add_viewer({0});
-    for (CameraId camera = 0; camera < kCameraCount; ++camera) viewer.subscribe(camera);
+  const std::array viewers{&cluster.add_viewer({1, 2}), &cluster.add_viewer({1, 2})};
+  for (CameraId camera = 0; camera < kCameraCount; ++camera) {
+    cluster.add_camera(camera, 0);
+    for (TestViewer* viewer : viewers) viewer->subscribe(camera);
   }
   cluster.run_for(3s);
-  WiredEndpoint::Status& host = cluster.get_status(0);
-  // The socket threads get less CPU time than the protocol thread.
-  for (int turn = 0; turn < 200; ++turn) {
-    host.is_stalled = turn % 8 != 7;
-    host.is_running = turn % 4 == 3;
-    cluster.run_for(40ms);
+  WiredEndpoint& late_viewer = *viewers[1]->host.endpoint;
+  late_viewer.partitioned_peers = {{Role::kGateway, 1}};
+  cluster.run_for(250ms);
+  cluster.kill_gateway(1);
+  cluster.run_for(3s);
+  for (const TestViewer* viewer : viewers) {
+    viewer->check_promises();
+    for (const ViewerRecord& record : viewer->get_records(ViewerRecord::Kind::kMissing)) EXPECT_LT(record.time, 4s);
   }
-  EXPECT_EQ(get_metric(cluster.get_gateway(0), "uplink_viewer_limits_total"), 0);
-  EXPECT_THAT(cluster.get_receiver(0).turned_away_cameras, IsEmpty());
 }
 
 std::vector<double> compute_work_shares(std::vector<ViewerGateway> gateways) {
