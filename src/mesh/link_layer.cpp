@@ -162,6 +162,15 @@ bool LinkLayer::handle_body(const Reception& reception, DataFrame& frame) {
   return true;
 }
 
+bool LinkLayer::handle_body(const Reception& reception, const TrailerFrame& frame) {
+  Neighbor& neighbor = reception.neighbor;
+  if (!reception.is_recent ||
+      !neighbor.receiver.record_trailer({reception.arrival_time, reception.send_time, frame.request}))
+    return false;
+  activate(neighbor);
+  return true;
+}
+
 bool LinkLayer::handle_body(const Reception& reception, const ProbeFrame& frame) {
   Neighbor& neighbor = reception.neighbor;
   const LinkReceiver::Frame probe{reception.arrival_time, reception.send_time, frame.request, reception.size_bytes};
@@ -353,6 +362,7 @@ void LinkLayer::send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<
   // Where frames wait for the CPU, the wake-ups of copies add more delay than the copies save.
   const bool needs_ack_copy =
       neighbor.last_probe_via && now - late_read_time_ >= kLateReadMemory && sender.needs_ack_copy(now, packets);
+  const bool needs_trailer = sender.needs_trailer(*packets.back());
   const ChannelScheduler::Aggregate aggregate{neighbor.id, sender.get_timeout(), sender.get_model().get_steadiness()};
   for (PacketPointer& packet : packets) {
     ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
@@ -363,13 +373,14 @@ void LinkLayer::send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<
     }
     DataFrame frame{sender.make_data_request(), packet->header, now - packet->origin_time, packet->get_payload(),
                     packet->digest};
-    frame.request.has_successor = &packet != &packets.back();
+    frame.request.has_successor = needs_trailer || &packet != &packets.back();
     frame.request.needs_ack_copy = needs_ack_copy;
     const Airtime airtime =
         write_frame(now, neighbor, codec_.encode(neighbor.id, get_link_time(now), std::move(frame)));
     sender.record_transmission(neighbor.channel->reserve_airtime(now, aggregate, airtime), std::move(packet),
                                is_sole_link, needs_ack_copy);
   }
+  if (needs_trailer) send_control_frame(now, neighbor, TrailerFrame{sender.make_probe_request()});
   activate(neighbor);
 }
 

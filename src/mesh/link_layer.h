@@ -108,6 +108,7 @@ class LinkLayer {
   bool handle_body(const Reception& reception, const AckFrame& frame);
   bool handle_body(const Reception& reception, const BeaconFrame& frame);
   bool handle_body(const Reception& reception, const ForwardedFrame& frame);
+  bool handle_body(const Reception& reception, const TrailerFrame& frame);
   void store_position(Neighbor& neighbor, Position position);
   bool store_advertisement(const Reception& reception, const Advertisement& advertisement, bool is_indirect);
   void send_probe(MonotonicTime now, Neighbor& neighbor);

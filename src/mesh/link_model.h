@@ -18,13 +18,16 @@ struct LinkEstimate {
   Duration round_trip_variation{};
   // The share of data frames that arrive.
   double reception_rate = 0;
+  // The share of batches whose ack is overdue. Fades of either direction raise it, and short ones most.
+  double timeout_rate = 0;
 };
 
 // What a node has measured of one outgoing link.
 class LinkModel {
  public:
   [[nodiscard]] LinkEstimate get_estimate(MonotonicTime now) const {
-    return {frame_airtime_, get_min_round_trip(), round_trip_.get_variation(), reception_.get_reception_rate(now)};
+    return {frame_airtime_, get_min_round_trip(), round_trip_.get_variation(), reception_.get_reception_rate(now),
+            compute_timeout_rate(now)};
   }
 
   [[nodiscard]] Airtime compute_airtime(std::size_t frame_bytes) const {
@@ -68,6 +71,14 @@ class LinkModel {
   // It is low where both directions fade together.
   [[nodiscard]] double get_ack_loss_share() const { return ack_loss_share_; }
 
+  // A batch has left while the link was not silent, and the ack of one is overdue.
+  void add_batch(MonotonicTime now) {
+    const double decay = 1 / (1 + to_seconds(now - std::exchange(batch_time_, now)) / kTimeoutMemorySeconds);
+    batch_count_ = batch_count_ * decay + 1;
+    timeout_count_ *= decay;
+  }
+  void add_timeout() { ++timeout_count_; }
+
   // 1 in dry weather. It falls steeply with the reception rate, as fades become the usual state of the link.
   [[nodiscard]] double get_steadiness() const { return steadiness_; }
   // See LinkEstimator::add_data().
@@ -86,10 +97,21 @@ class LinkModel {
   static constexpr double kMinSteadiness = 0.2;
   static constexpr double kTypicalAckLossShare = 0.3;
   static constexpr int kAckLossSampleCount = 8;
+  static constexpr double kTypicalTimeoutRate = 0.12;
+  static constexpr double kTypicalTimeoutWeight = 10;
+  static constexpr double kTimeoutMemorySeconds = 20;
+
+  [[nodiscard]] double compute_timeout_rate(MonotonicTime now) const {
+    const double weight = kTypicalTimeoutWeight * (1 + to_seconds(now - batch_time_) / kTimeoutMemorySeconds);
+    return (timeout_count_ + kTypicalTimeoutRate * weight) / (batch_count_ + weight);
+  }
 
   Airtime frame_airtime_ = kDefaultFrameAirtime;
   MonotonicTime report_time_ = kDistantPast;
   double ack_loss_share_ = kTypicalAckLossShare;
+  double batch_count_ = 0;
+  double timeout_count_ = 0;
+  MonotonicTime batch_time_;
   double steadiness_ = 1;
   RoundTripEstimator round_trip_;
   BaseDelayFilter base_delay_;

@@ -27,6 +27,7 @@ class LinkReceiver {
     airtime_.add_data_frame({frame.arrival_time, frame.size_bytes, follows_data && advance == 1});
     return true;
   }
+  bool record_trailer(const Frame& frame) { return record_frame(frame); }
   // See ProbeFrame::train_index.
   bool record_probe(const Frame& frame, int train_index) {
     const bool is_consecutive = frame.send_time == send_time_ && train_index_ > 0 && train_index == train_index_ + 1;

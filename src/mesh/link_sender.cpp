@@ -8,7 +8,7 @@ constexpr Duration kMaxSparePrice = 15ms;
 constexpr Duration kMaxSpareCpuDelay = 7ms;
 constexpr Duration kMaxCheapFrameAirtime = 4ms;
 // A packet is resent after this many timeouts that show its loss.
-constexpr int kDelayedTimeoutCount = 1;
+constexpr int kUrgentTimeoutCount = 1;
 constexpr int kRelaxedTimeoutCount = 2;
 constexpr int kCongestedTimeoutCount = 3;
 constexpr int kMaxTimeoutCount = 12;
@@ -20,11 +20,15 @@ constexpr Duration kMaxProbedTimeout = 45ms;
 constexpr double kMaxIdleUtilization = 0.4;
 // Where a higher share of the missing acks had been lost themselves, a timeout says little.
 constexpr double kMaxAckLossShare = 0.2;
-// An urgent packet that has waited this long has lost time already. A younger one's duplicate would cross more links.
+// A copy of an ack saves a probe's round trip, and costs two wake-ups and channel accesses. That pays for an urgent
+// packet that has lost time already, on a link whose last ack is too old to rule out a fade, and with cheap access.
 constexpr Duration kMinDelayedPacketAge = 25ms;
-// A copy of an ack saves a probe's round trip, and costs two wake-ups and channel accesses. That pays for delayed
-// packets, on a radio with a lower access time.
+constexpr Duration kMinAckCopyIdleTime = 10ms;
 constexpr Duration kMaxAckCopyAccessTime = 50us;
+// Noise takes a shorter packet too seldom for a trailer to pay.
+constexpr std::size_t kMinTrailedPayloadBytes = 300;
+// A probe that no packet waits for leaves with the node's next wake-up, or at the latest after this long.
+constexpr Duration kMaxProbeDelay = 50ms;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
 constexpr Duration kMaxAckDelay = 45ms;
 // A backlog that has built up for longer holds too much of each of its blocks.
@@ -44,10 +48,6 @@ constexpr std::size_t kProbeBytes = 32;
 constexpr int kInverseStallBackoff = 2;
 // A withdrawn route takes far longer to return than its link. This keeps a dead neighbor's detection below 2 s.
 constexpr Duration kMaxLinkTimeoutExtension = 1s;
-
-bool is_delayed(MonotonicTime now, const Packet& packet) {
-  return packet.is_urgent() && now - packet.origin_time >= kMinDelayedPacketAge;
-}
 
 }  // namespace
 
@@ -86,8 +86,15 @@ std::size_t LinkSender::get_min_aggregate_size() const { return node_.is_short_o
 bool LinkSender::needs_ack_copy(MonotonicTime now, std::span<const PacketPointer> packets) const {
   if (!node_.has_retries || channel_->get_meter().get_access_time() > kMaxAckCopyAccessTime) return false;
   if (is_silent()) return are_frames_cheap();
-  return has_spare_capacity() && model_.get_ack_loss_share() > kMaxAckLossShare &&
-         std::ranges::any_of(packets, [&](const PacketPointer& packet) { return is_delayed(now, *packet); });
+  return now - ack_time_ >= kMinAckCopyIdleTime && has_spare_capacity() &&
+         model_.get_ack_loss_share() > kMaxAckLossShare &&
+         std::ranges::any_of(packets, [&](const PacketPointer& packet) {
+           return packet->is_urgent() && now - packet->origin_time >= kMinDelayedPacketAge;
+         });
+}
+
+bool LinkSender::needs_trailer(const Packet& last_packet) const {
+  return last_packet.payload.size() >= kMinTrailedPayloadBytes && are_frames_cheap() && tolerates_fades();
 }
 
 AckRequest LinkSender::make_data_request() const {
@@ -98,6 +105,8 @@ AckRequest LinkSender::make_data_request() const {
 void LinkSender::record_transmission(const ChannelScheduler::Reservation& reservation, PacketPointer packet,
                                      bool is_sole_link, bool has_ack_copy) {
   sequence_ = make_data_request().sequence;
+  if (!is_silent() && (frames_.empty() || frames_.back().get_send_time() != reservation.prediction.send_time))
+    model_.add_batch(reservation.prediction.send_time);
   const bool is_conclusive = has_ack_copy || model_.get_ack_loss_share() <= kMaxAckLossShare;
   frames_.push_back({std::move(packet), reservation, is_sole_link, is_conclusive});
   if (frames_.front().get_send_time() != reservation.prediction.send_time) return;
@@ -218,8 +227,15 @@ void LinkSender::detect_overflow(MonotonicTime now, const SentFrame& frame, bool
   batch_.is_last_received = is_received;
 }
 
+MonotonicTime LinkSender::get_deadline() const {
+  const bool is_bypassed =
+      is_silent() && !loss_detector_.is_awaited() && !frames_.empty() && get_in_flight_count() == 0;
+  return loss_detector_.get_deadline() + (is_bypassed ? kMaxProbeDelay : 0us);
+}
+
 void LinkSender::handle_timeout(MonotonicTime now) {
-  if (now < get_deadline()) return;
+  if (now < loss_detector_.get_deadline()) return;
+  if (!is_silent()) model_.add_timeout();
   const Duration timeout = get_timeout();
   const bool has_no_alternative = !frames_.empty() && frames_.back().is_sole_link;
   const Duration extension = has_no_alternative && !node_.has_retries ? kMaxLinkTimeoutExtension : 2 * timeout;
@@ -235,7 +251,7 @@ void LinkSender::handle_timeout(MonotonicTime now) {
 }
 
 // Load only raises the count.
-int LinkSender::compute_required_timeout_count(MonotonicTime now, const SentFrame& frame) const {
+int LinkSender::compute_required_timeout_count(const SentFrame& frame) const {
   if (!are_frames_cheap()) return kCongestedTimeoutCount;
   const Packet& packet = *frame.packet;
   int count = kCongestedTimeoutCount;
@@ -244,7 +260,7 @@ int LinkSender::compute_required_timeout_count(MonotonicTime now, const SentFram
     if (packet.header.kind == PacketKind::kVideo && get_timeout() > kMaxProbedTimeout && tolerates_fades() &&
         channel_->get_meter().get_utilization() < kMaxIdleUtilization)
       return 0;
-    count = is_delayed(now, packet) ? kDelayedTimeoutCount : kRelaxedTimeoutCount;
+    count = packet.is_urgent() ? kUrgentTimeoutCount : kRelaxedTimeoutCount;
     // On a half-duplex radio, acks wait behind other neighbors' frames, and a duplicate takes twice its airtime.
     if (channel_->get_meter().get_reception_weight() >= kMinCostWeight) ++count;
   }
@@ -263,7 +279,7 @@ bool LinkSender::should_resend(MonotonicTime now, const SentFrame& frame, Durati
   const auto timeout_count = static_cast<int>(
       std::min<std::int64_t>((now - frame.get_departure_time()) / timeout, loss_detector_.get_probe_count() + 1));
   if (timeout_count == 0) return false;
-  return timeout_count - (frame.is_timeout_conclusive ? 0 : 1) >= compute_required_timeout_count(now, frame);
+  return timeout_count - (frame.is_timeout_conclusive ? 0 : 1) >= compute_required_timeout_count(frame);
 }
 
 void LinkSender::abandon_frame(SentFrame& frame) {

@@ -73,6 +73,8 @@ class LinkSender {
   [[nodiscard]] std::size_t get_min_aggregate_size() const;
   // Whether the ack of an aggregate should also return through a common neighbor.
   [[nodiscard]] bool needs_ack_copy(MonotonicTime now, std::span<const PacketPointer> packets) const;
+  // Whether an aggregate that ends with `last_packet` should have a TrailerFrame.
+  [[nodiscard]] bool needs_trailer(const Packet& last_packet) const;
   // The request for the next data frame, which record_transmission() must follow.
   [[nodiscard]] AckRequest make_data_request() const;
   // `is_sole_link` says that a resend would take this link again, where the neighbor discards a duplicate.
@@ -84,11 +86,13 @@ class LinkSender {
   void request_probe(MonotonicTime now) { loss_detector_.start_probes(now); }
   // Packets have no better link than this silent one, so it is probed often.
   void await_link();
-  [[nodiscard]] bool is_probe_due(MonotonicTime now) const { return is_silent() && now >= get_deadline(); }
+  [[nodiscard]] bool is_probe_due(MonotonicTime now) const {
+    return is_silent() && now >= loss_detector_.get_deadline();
+  }
 
   void handle_ack(const AckTiming& timing, const AckFrame& ack);
-  // When to call handle_timeout(), and then is_probe_due().
-  [[nodiscard]] MonotonicTime get_deadline() const { return loss_detector_.get_deadline(); }
+  // The latest time to call handle_timeout(), and then is_probe_due(). An earlier call may find a probe due too.
+  [[nodiscard]] MonotonicTime get_deadline() const;
   void handle_timeout(MonotonicTime now);
 
  private:
@@ -123,7 +127,7 @@ class LinkSender {
   // When the ack of the oldest unacked aggregate is overdue.
   [[nodiscard]] MonotonicTime compute_ack_deadline() const;
   [[nodiscard]] Duration compute_min_probe_interval() const;
-  [[nodiscard]] int compute_required_timeout_count(MonotonicTime now, const SentFrame& frame) const;
+  [[nodiscard]] int compute_required_timeout_count(const SentFrame& frame) const;
   [[nodiscard]] bool should_resend(MonotonicTime now, const SentFrame& frame, Duration timeout) const;
   void abandon_frame(SentFrame& frame);
 

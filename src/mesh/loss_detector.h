@@ -15,6 +15,7 @@ class LossDetector {
   [[nodiscard]] bool is_up() const { return is_up_; }
   [[nodiscard]] bool is_silent() const { return silence_time_ != kNever; }
   [[nodiscard]] Duration get_silence(MonotonicTime now) const { return is_silent() ? now - silence_time_ : 0us; }
+  [[nodiscard]] bool is_awaited() const { return is_awaited_; }
   // Since the silence began.
   [[nodiscard]] int get_probe_count() const { return probe_count_; }
   // When an ack is overdue, or the next probe is due. kNever if the link is idle.

@@ -9,6 +9,8 @@ namespace {
 constexpr double kProgressExponent = 10;
 // Higher, because a loss costs a timeout and probes besides its airtime.
 constexpr double kReceptionExponent = 14;
+// A timeout takes as long and wakes as many nodes as two hops. A weight falls by e^this times their rate.
+constexpr double kTimeoutCost = 20;
 // A frame's airtime at the radio's full rate counts as this distance. A hop counts as its progress or as its airtime,
 // whichever is longer, so an ordinary hop between equal radios has no surcharge.
 constexpr double kFrameAirtimeM = 1000;
@@ -142,6 +144,8 @@ Router::ForwardSet Router::list_candidates(MonotonicTime now, const Route& route
     candidate.airtime_m =
         kFrameAirtimeM * (1.0 * (estimate.frame_airtime + access_time) / (reference_airtime + access_time));
     candidate.reception_rate = estimate.reception_rate;
+    // In rain every link times out, and those that have not been tried would seem far better than they are.
+    candidate.timeout_cost = kTimeoutCost * estimate.timeout_rate * neighbor->sender.get_model().get_steadiness();
     candidate.progress_m = static_cast<double>(route.distance_m) - distance_m;
     candidate.is_nearer = route.is_feasible(*offer) && distance_m < route.distance_m;
     candidate.is_child =
@@ -178,7 +182,8 @@ void Router::score_candidates(const Route& route, ForwardSet& set) {
     candidate.idle_weight =
         std::pow(candidate.reception_rate, kReceptionExponent) *
         std::pow(progress_m / candidate.airtime_m, kProgressExponent) *
-        compute_weight(kWastedAirtimeCost * wasted_m / (kFrameAirtimeM + route.airtime_surcharge_m / 4));
+        compute_weight(candidate.timeout_cost +
+                       kWastedAirtimeCost * wasted_m / (kFrameAirtimeM + route.airtime_surcharge_m / 4));
     if (candidate.idle_weight <= best_weight) continue;
     best_weight = candidate.idle_weight;
     set.hop_airtime_m = candidate.airtime_m;

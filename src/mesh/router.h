@@ -46,6 +46,7 @@ class Router {
     // Of one frame, as a distance.
     double airtime_m = 0;
     double reception_rate = 0;
+    double timeout_cost = 0;
     // In metres alone, and with the airtime surcharges.
     double progress_m = 0;
     double effective_progress_m = 0;

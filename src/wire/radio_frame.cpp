@@ -185,6 +185,8 @@ void write_fields(ByteWriter& writer, const ForwardedFrame& frame) {
   writer.write_bytes(frame.frame);
 }
 
+void write_fields(ByteWriter& writer, const TrailerFrame& frame) { write_ack_request(writer, frame.request); }
+
 DataFrame read_data_frame(ByteReader& reader) {
   DataFrame frame{.request = read_ack_request(reader)};
   PacketHeader& header = frame.header;
@@ -246,13 +248,14 @@ BeaconFrame read_beacon_frame(ByteReader& reader) {
           read_advertisement(reader)};
 }
 
-// Leaves the fields of a later release unread, at the end of a probe, an ack or a beacon.
+// Leaves the fields of a later release unread, at the end of any frame without a payload.
 FrameBody read_body(ByteReader& reader, unsigned first_byte, LinkTime own_time) {
   const unsigned type = first_byte & 7;
   if (type == 0) return read_data_frame(reader);
   if (type == 1) return read_probe_frame(reader);
   if (type == 2) return read_ack_frame(reader, own_time, (first_byte & kHasWholeTime) != 0);
   if (type == 3) return read_beacon_frame(reader);
+  if (type == 5) return TrailerFrame{read_ack_request(reader)};
   reader.require(type == 4);
   return ForwardedFrame{read_radio_node_id(reader), reader.read_remaining()};
 }

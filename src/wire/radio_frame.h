@@ -200,7 +200,12 @@ struct ForwardedFrame {
   ByteView frame;
 };
 
-using FrameBody = std::variant<DataFrame, ProbeFrame, AckFrame, BeaconFrame, ForwardedFrame>;
+// Ends an aggregate. Being short, it survives the noise that takes a long last frame, whose loss the ack then reports.
+struct TrailerFrame {
+  AckRequest request;
+};
+
+using FrameBody = std::variant<DataFrame, ProbeFrame, AckFrame, BeaconFrame, ForwardedFrame, TrailerFrame>;
 
 struct RadioFrame {
   NodeId sender;

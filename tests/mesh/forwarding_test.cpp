@@ -183,16 +183,62 @@ TEST_F(ForwardingTest, ProbesAskForNoCopyOfTheirAckOnceEveryPacketHasBeenResent)
   stream_video(100ms);
   cut_links.clear();
   run_for(200ms);
-  stations.erase(kRelay1);
   int request_count = 0;
-  stations.at(kRelay0).radio->frame_observer = [&](ByteView frame) {
+  is_frame_lost = [&](NodeId sender, NodeId receiver, const Bytes& frame) {
     // A probe, and bit 11 of its ack request.
-    request_count += (frame[0] & 7) == 1 && (frame[13] & 8) != 0 ? 1 : 0;
+    request_count += sender == kRelay0 && receiver == kRelay1 && (frame[0] & 7) == 1 && (frame[13] & 8) != 0 ? 1 : 0;
+    return sender == kRelay1 || receiver == kRelay1;
   };
   for (int count = 0; count < 100; ++count) send_packet({});
   run_for(200ms);
   EXPECT_GT(request_count, 0);
   EXPECT_LE(request_count, 3);
+}
+
+TEST_F(ForwardingTest, TheLossOfALongFrameInNoiseCostsARoundTripAndNoProbe) {
+  boot_columns({1, 1});
+  stream_video(500ms);
+  const double probe_count = get_metric(kRelay0, "probes_sent_total");
+  int long_frame_count = 0;
+  is_frame_lost = [&](NodeId sender, NodeId, const Bytes& frame) {
+    return sender == kRelay0 && frame.size() > 1000 && ++long_frame_count % 5 == 0;
+  };
+  EXPECT_LE(stream_video(500ms), 5 * 3ms);
+  EXPECT_EQ(get_metric(kRelay0, "frames_timed_out_total"), 0);
+  EXPECT_EQ(get_metric(kRelay0, "probes_sent_total"), probe_count);
+}
+
+TEST_F(ForwardingTest, AnIdleRelaySeldomWakesToProbeALinkThatItHasBypassed) {
+  boot_columns({1, 2});
+  stream_video(500ms);
+  cut_links = {{kRelay0, kRelay1}};
+  for (int count = 0; count < 100 && get_metric(kRelay0, "frames_timed_out_total") == 0; ++count) {
+    send_packet(kWatchedVideo);
+    run_for(40ms);
+  }
+  ASSERT_GT(get_metric(kRelay0, "frames_timed_out_total"), 0);
+  const double poll_count = get_metric(kRelay0, "mesh_polls_total");
+  const double probe_count = get_metric(kRelay0, "probes_sent_total");
+  run_for(150ms);
+  EXPECT_LE(get_metric(kRelay0, "mesh_polls_total") - poll_count, 5);
+  EXPECT_GE(get_metric(kRelay0, "probes_sent_total") - probe_count, 2);
+}
+
+TEST_F(ForwardingTest, VideoAvoidsALinkThatOftenLosesItsAcks) {
+  boot_columns({1, 2});
+  int long_frame_count = 0;
+  frame_observer = [&](NodeId sender, NodeId receiver, const Bytes& frame) {
+    long_frame_count += sender == kRelay0 && receiver == kRelay1 && frame.size() > 1000 ? 1 : 0;
+  };
+  // The nearer relay receives every frame. Packets are too far apart for a recent ack to affect the choice.
+  is_frame_lost = [&](NodeId sender, NodeId receiver, const Bytes&) {
+    return sender == kRelay1 && receiver == kRelay0 && now.time_since_epoch() % 450ms < 150ms;
+  };
+  for (int count = 0; count < 200; ++count) {
+    send_packet(kWatchedVideo);
+    run_for(200ms);
+  }
+  EXPECT_LT(long_frame_count, 50);
 }
 
 TEST_F(ForwardingTest, ABatchGroupsItsFramesByReceiver) {

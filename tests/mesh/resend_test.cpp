@@ -38,6 +38,13 @@ TEST_F(ResendTest, DelayedWatchedVideoIsResentAtAConclusiveTimeoutUnlessItsRoute
   EXPECT_FALSE(time_out_packet(Priority::kWatched, 1, /*has_arrived=*/false));
 }
 
+TEST_F(ResendTest, DataAsksForACopyOfItsAckOnlyIfTheLastAckIsOld) {
+  const PacketPointer packet = make_packet({.priority = Priority::kWatched}, {}, now - packet_age, 0, {});
+  sender.handle_ack({now, now}, {});
+  EXPECT_FALSE(sender.needs_ack_copy(now + 5ms, {&packet, 1}));
+  EXPECT_TRUE(sender.needs_ack_copy(now + 30ms, {&packet, 1}));
+}
+
 TEST_F(ResendTest, NoPacketIsResentEarlyWhileCpuTimeIsShort) {
   node.cpu_delay = 20ms;
   EXPECT_FALSE(time_out_packet(Priority::kEssential, 3, /*has_arrived=*/false));

@@ -41,7 +41,8 @@ class RadioFrameTest : public testing::Test {
             ProbeFrame{{7, 3}},
             AckFrame{.range = {7, 11}, .received = 0b101, .echo_time = kEchoTime, .advertisement = advertisement},
             BeaconFrame{1, true, {2, 3}, advertisement},
-            ForwardedFrame{kReceiver, payload}};
+            ForwardedFrame{kReceiver, payload},
+            TrailerFrame{{7, 3}}};
   }
 
   FrameCodec encoder{kSender, kMeshKey};

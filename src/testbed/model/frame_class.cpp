@@ -8,7 +8,8 @@ FrameClass classify_frame(ByteView frame) {
   const std::optional<FrameBody> body = FrameCodec::peek_body(frame);
   if (!body) return {};
   if (std::holds_alternative<AckFrame>(*body)) return {AirtimeUse::kAcks};
-  if (std::holds_alternative<ProbeFrame>(*body)) return {AirtimeUse::kProbes};
+  if (std::holds_alternative<ProbeFrame>(*body) || std::holds_alternative<TrailerFrame>(*body))
+    return {AirtimeUse::kProbes};
   if (std::holds_alternative<BeaconFrame>(*body)) return {AirtimeUse::kBeacons};
   const auto* const data = std::get_if<DataFrame>(&*body);
   if (data == nullptr) return {};
