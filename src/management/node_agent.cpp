@@ -58,7 +58,8 @@ NodeStatus NodeAgent::get_status(MonotonicTime now) const {
                     .files_digest = files_.get_running_files().digest,
                     .release = release_.get_status(),
                     .image_serial = manifest ? manifest->serial : 0,
-                    .has_program = release_.has_program()};
+                    .has_program = release_.has_program(),
+                    .machine = config_.target.machine};
   status.files.trial_age = now - files_start_time_;
   status.release.trial_age = status.uptime;
   return status;

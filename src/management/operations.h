@@ -125,6 +125,8 @@ struct NodeStatus {
   std::uint64_t image_serial = 0;
   // That release has a program for the node's role and processor.
   bool has_program = false;
+  // As in ProgramTarget.
+  std::uint16_t machine = 0;
 };
 
 struct RebootCameraResponse {

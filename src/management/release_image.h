@@ -25,7 +25,7 @@ struct ProgramTarget {
   Role role = Role::kRelay;
   // ELF's e_machine.
   std::uint16_t machine = 0;
-  bool operator==(const ProgramTarget&) const = default;
+  auto operator<=>(const ProgramTarget&) const = default;
 };
 
 struct ProgramEntry {

@@ -1,6 +1,9 @@
 #include "management/rollout.h"
 
+#include <elf.h>
+
 #include <algorithm>
+#include <map>
 
 #include "core/random.h"
 #include "management/channel_packets.h"
@@ -30,7 +33,7 @@ constexpr int kPollsPerRevertTimeout = 4;
 // A wave starts once nine in ten nodes are ready, or after this long.
 constexpr std::size_t kReadyPerPreparingCount = 9;
 constexpr Duration kMaxPreparationWait = 60s;
-// A rollout halts when more than one in this many of a role's nodes has failed. So one canary suffices.
+// A rollout halts when more than one in this many of a target's nodes has failed. So one canary suffices.
 constexpr std::size_t kStartsPerFailure = 20;
 // By then, the packets from before a change have left the mesh, and a stall shows.
 constexpr Duration kChangeEffectDelay = 2s;
@@ -48,6 +51,20 @@ std::string describe_missing_video(const CameraObservation& observation, CameraI
       observation.stall_cause ? observation.stall_cause : observation.reduced_quality_cause;
   return "the video of " + to_string(NodeId{Role::kCamera, camera}) + " has stopped" +
          (cause ? ": " + std::string(to_string(*cause)) : "");
+}
+
+// Debian's name, as in the directories that packaging/build_node_packages.sh writes.
+std::string describe_machine(std::uint16_t machine) {
+  switch (machine) {
+    case EM_X86_64:
+      return "amd64";
+    case EM_AARCH64:
+      return "arm64";
+    case EM_ARM:
+      return "armhf";
+    default:
+      return "ELF machine " + std::to_string(machine);
+  }
 }
 
 }  // namespace
@@ -96,6 +113,15 @@ void Rollout::handle_notification(NodeId node) {
   if (entry.silence_time != kNever) entry.call_time = kDistantPast;
 }
 
+ProgramTarget Rollout::get_target(std::uint32_t index, Track track) const {
+  const std::optional<NodeStatus>& status = entries_[index].status;
+  return {state_.bundle->nodes[index].id.role, track == kRelease && status ? status->machine : std::uint16_t{0}};
+}
+
+bool Rollout::lacks_program(const Entry& entry) const {
+  return entry.status && entry.status->image_serial == tracks_[kRelease].serial && !entry.status->has_program;
+}
+
 bool Rollout::is_running(std::uint32_t index, Track track) const {
   const std::optional<NodeStatus>& status = entries_[index].status;
   // A node runs what it has reverted until its restart.
@@ -137,9 +163,15 @@ UpdateState Rollout::get_state(MonotonicTime now, std::uint32_t index, Track tra
   // Files that reload are not part of any wave, so a halt does not hold them back.
   if (tracks_[track].is_halted && (track == kRelease || is_ready(index, track))) return UpdateState::kSkipped;
   if (entry.silence_time <= now - kUnreachableTimeout) return UpdateState::kUnreachable;
-  const bool lacks_program = track == kRelease && entry.status && entry.status->image_serial == tracks_[track].serial &&
-                             !entry.status->has_program;
-  return lacks_program ? UpdateState::kSkipped : UpdateState::kUpdating;
+  return track == kRelease && lacks_program(entry) ? UpdateState::kSkipped : UpdateState::kUpdating;
+}
+
+std::string Rollout::describe_state(std::uint32_t index, Track track, UpdateState state) const {
+  const Entry& entry = entries_[index];
+  if (state == UpdateState::kReverted) return get_slot(*entry.status, track).revert_reason;
+  if (state != UpdateState::kSkipped || track != kRelease || !lacks_program(entry)) return entry.refusals[track];
+  const auto [role, machine] = get_target(index, track);
+  return "the release has no ridgeline-" + std::string(to_string(role)) + " for " + describe_machine(machine);
 }
 
 RolloutProgress Rollout::get_progress(MonotonicTime now, Track track) const {
@@ -147,20 +179,22 @@ RolloutProgress Rollout::get_progress(MonotonicTime now, Track track) const {
   for (std::uint32_t index = 0; progress.serial != 0 && index < entries_.size(); ++index) {
     const NodeId id = state_.bundle->nodes[index].id;
     if (id.role == Role::kGateway) continue;
-    const Entry& entry = entries_[index];
     const UpdateState state = get_state(now, index, track);
     if (state == UpdateState::kCurrent) {
       ++progress.current_count;
     } else {
-      progress.nodes.push_back(
-          {id, state,
-           state == UpdateState::kReverted ? get_slot(*entry.status, track).revert_reason : entry.refusals[track]});
+      progress.nodes.push_back({id, state, describe_state(index, track, state)});
     }
   }
   return progress;
 }
 
 Rollout::Census Rollout::take_census(MonotonicTime now, Track track, Role role) const {
+  struct TrialCounts {
+    std::size_t started_count = 0;
+    std::size_t failed_count = 0;
+  };
+  std::map<ProgramTarget, TrialCounts> trials;
   Census census;
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
     if (state_.bundle->nodes[index].id.role != role) continue;
@@ -169,14 +203,17 @@ Rollout::Census Rollout::take_census(MonotonicTime now, Track track, Role role) 
     const bool is_in_wave = entry.wave_track == track;
     if (state == UpdateState::kReverted ||
         (entry.wave_serial == tracks_[track].serial && state == UpdateState::kLost)) {
-      ++census.failed_count;
+      ++trials[get_target(index, track)].failed_count;
     } else if (is_in_wave || (state == UpdateState::kCurrent &&
                               get_slot(*entry.status, track).running_serial == tracks_[track].serial)) {
       ++census.started_count;
+      ++trials[get_target(index, track)].started_count;
     } else if (state == UpdateState::kUpdating && is_live(now, index)) {
       ++(is_ready(index, track) ? census.ready_count : census.preparing_count);
     }
   }
+  for (const auto& [target, counts] : trials)
+    census.has_too_many_failures |= counts.failed_count * kStartsPerFailure > counts.started_count;
   return census;
 }
 
@@ -265,16 +302,14 @@ void Rollout::update_waves(MonotonicTime now) {
     is_node_away = is_node_away || !is_running(index, track) || !is_live(now, index) ||
                    (get_slot(*entry.status, track).is_on_trial && !check_trial(now, index, track).has_recovered);
     // Once canaries have proven the files, their next wave waits only until this one is back.
-    is_soaking[track] |=
-        track == kRelease || !tracks_[kFiles].proven_roles.contains(state_.bundle->nodes[index].id.role);
+    is_soaking[track] |= track == kRelease || !tracks_[kFiles].proven_targets.contains(get_target(index, kFiles));
   }
   for (const Track track : {kFiles, kRelease}) {
     TrackState& state = tracks_[track];
     if (state.serial == 0) continue;
     const Census relays = take_census(now, track, Role::kRelay);
     const Census cameras = take_census(now, track, Role::kCamera);
-    for (const Census& census : {relays, cameras})
-      state.is_halted |= census.failed_count * kStartsPerFailure > census.started_count;
+    state.is_halted |= relays.has_too_many_failures || cameras.has_too_many_failures;
     if (state.is_halted) continue;
     is_rolling_out_ |= relays.ready_count + cameras.ready_count > 0 ||
                        (track == kRelease && relays.preparing_count + cameras.preparing_count > 0);
@@ -287,12 +322,9 @@ bool Rollout::start_wave(MonotonicTime now, Track track, const Census& relays, c
   const std::size_t ready_count = relays.ready_count + cameras.ready_count;
   state.ready_time = ready_count == 0 ? kNever : std::min(state.ready_time, now);
   if (ready_count == 0) return false;
-  const auto get_stage = [&](Role role) {
-    return state.proven_roles.contains(role) ? RolloutStage::kProven : RolloutStage::kCanaries;
-  };
-  const RolloutStage relay_stage = get_stage(Role::kRelay);
   // A relay's failure costs no picture, so cameras wait for the relays' canaries.
-  const bool is_first_wave = relay_stage == RolloutStage::kCanaries && relays.ready_count + relays.preparing_count > 0;
+  const bool is_first_wave = std::ranges::count(state.proven_targets, Role::kRelay, &ProgramTarget::role) == 0 &&
+                             relays.ready_count + relays.preparing_count > 0;
   const bool is_overdue = now - state.ready_time >= kMaxPreparationWait;
   // Canaries run while the others still fetch the image. A node that has not answered yet may be dark.
   const bool is_prepared =
@@ -304,13 +336,13 @@ bool Rollout::start_wave(MonotonicTime now, Track track, const Census& relays, c
 
   std::vector<WaveMember> members;
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
-    const bool is_known = entries_[index].status || state_.bundle->nodes[index].id.role != Role::kRelay;
-    members.push_back({is_known && is_live(now, index), is_ready(index, track)});
+    const ProgramTarget target = get_target(index, track);
+    const bool is_known = entries_[index].status || target.role != Role::kRelay;
+    const bool must_wait = target.role == Role::kCamera && is_first_wave && relays.ready_count > 0;
+    members.push_back({is_known && is_live(now, index), is_ready(index, track) && !must_wait,
+                       state.proven_targets.contains(target), target.machine});
   }
-  const RolloutStage camera_stage =
-      is_first_wave && relays.ready_count > 0 ? RolloutStage::kWaiting : get_stage(Role::kCamera);
-  for (const std::uint32_t index :
-       plan_wave(*state_.bundle, members, relay_stage, camera_stage, mix_seed(state.serial, ++state.wave_count))) {
+  for (const std::uint32_t index : plan_wave(*state_.bundle, members, mix_seed(state.serial, ++state.wave_count))) {
     Entry& entry = entries_[index];
     entry.wave_track = track;
     entry.wave_serial = state.serial;
@@ -480,7 +512,7 @@ void Rollout::finish_call(MonotonicTime now, NodeId node, const std::optional<Op
     entry.open_serials[track] = is_open ? entry.called_serials[track] : 0;
     // Any node that runs a release has restarted into it.
     if (is_running(index->second, track) && !slot.is_on_trial && (track == kRelease || entry.wave_track == track))
-      tracks_[track].proven_roles.insert(node.role);
+      tracks_[track].proven_targets.insert(get_target(index->second, track));
   }
   if (status->release.is_on_trial) {
     entry.wave_track = kRelease;

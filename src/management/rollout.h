@@ -74,8 +74,8 @@ class Rollout {
     std::uint32_t wave_count = 0;
     // Since when a wave could have started, but for nodes that are not ready yet. Otherwise kNever.
     MonotonicTime ready_time = kNever;
-    // The roles of which a node has restarted with success.
-    std::set<Role> proven_roles;
+    // Those of which a node has restarted with success.
+    std::set<ProgramTarget> proven_targets;
   };
   // How a trial compares with its baseline.
   struct TrialHealth {
@@ -93,12 +93,17 @@ class Rollout {
     std::size_t preparing_count = 0;
     std::size_t ready_count = 0;
     std::size_t started_count = 0;
-    std::size_t failed_count = 0;
+    // Among the nodes of any one target.
+    bool has_too_many_failures = false;
   };
 
   [[nodiscard]] static const SlotStatus& get_slot(const NodeStatus& status, Track track) {
     return track == kFiles ? status.files : status.release;
   }
+  // The nodes of one target take the same change: one program, or their role's files.
+  [[nodiscard]] ProgramTarget get_target(std::uint32_t index, Track track) const;
+  [[nodiscard]] bool lacks_program(const Entry& entry) const;
+  [[nodiscard]] std::string describe_state(std::uint32_t index, Track track, UpdateState state) const;
   // Confirmed or on trial.
   [[nodiscard]] bool is_running(std::uint32_t index, Track track) const;
   [[nodiscard]] bool is_ready(std::uint32_t index, Track track) const;

@@ -26,22 +26,17 @@ class WavePlanner {
   WavePlanner(const FleetBundle& bundle, const std::vector<WaveMember>& members, std::uint64_t seed)
       : nodes_(bundle.nodes), members_(members), random_(seed) {}
 
-  Indexes choose_cameras(RolloutStage stage) {
-    Indexes cameras = shuffle_ready_nodes(Role::kCamera, stage);
-    cameras.resize(std::min(cameras.size(), stage == RolloutStage::kCanaries
-                                                ? count_canaries(Role::kCamera)
-                                                : take_share(count_live_nodes(Role::kCamera), kCameraShare)));
+  Indexes choose_cameras() {
+    Indexes cameras = limit_canaries(Role::kCamera, shuffle_ready_nodes(Role::kCamera));
+    cameras.resize(std::min(cameras.size(), take_share(count_live_nodes(Role::kCamera), kCameraShare)));
     return cameras;
   }
 
-  Indexes choose_relays(RolloutStage stage) {
-    Indexes ready = shuffle_ready_nodes(Role::kRelay, stage);
+  Indexes choose_relays() {
+    Indexes ready = shuffle_ready_nodes(Role::kRelay);
     if (ready.empty()) return {};
     const std::vector<Path> paths = find_paths({});
-    const auto limit_wave = [&](Indexes wave) {
-      if (stage == RolloutStage::kCanaries) wave.resize(std::min(wave.size(), count_canaries(Role::kRelay)));
-      return wave;
-    };
+    const auto limit_wave = [&](const Indexes& wave) { return limit_canaries(Role::kRelay, wave); };
     if (Indexes wave = drop_needed_relays(take_layer_shares(ready, paths)); !wave.empty()) return limit_wave(wave);
     if (Indexes wave = drop_needed_relays(ready); !wave.empty()) return limit_wave(take_layer_shares(wave, paths));
     // Two cameras may each have chosen one of two relays that replace each other.
@@ -71,13 +66,27 @@ class WavePlanner {
     return count;
   }
 
-  [[nodiscard]] std::size_t count_canaries(Role role) const {
-    return std::min(take_share(count_live_nodes(role), kCanaryShare), kMaxCanaryCount);
+  // Keeps the proven nodes of `candidates`, and the first few others of each machine.
+  [[nodiscard]] Indexes limit_canaries(Role role, const Indexes& candidates) const {
+    std::map<std::uint16_t, std::size_t> quotas;
+    for (std::size_t index = 0; index < nodes_.size(); ++index)
+      quotas[members_[index].machine] += nodes_[index].id.role == role && members_[index].is_live ? 1 : 0;
+    for (auto& [machine, quota] : quotas) quota = std::min(take_share(quota, kCanaryShare), kMaxCanaryCount);
+    Indexes wave;
+    for (const std::uint32_t index : candidates) {
+      std::size_t& quota = quotas[members_[index].machine];
+      if (!members_[index].is_proven) {
+        if (quota == 0) continue;
+        --quota;
+      }
+      wave.push_back(index);
+    }
+    return wave;
   }
 
-  Indexes shuffle_ready_nodes(Role role, RolloutStage stage) {
+  Indexes shuffle_ready_nodes(Role role) {
     Indexes indexes;
-    for (std::uint32_t index = 0; stage != RolloutStage::kWaiting && index < nodes_.size(); ++index) {
+    for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
       if (nodes_[index].id.role != role || !members_[index].is_ready || !members_[index].is_live) continue;
       indexes.push_back(index);
       std::swap(indexes.back(), indexes[random_.draw_index(indexes.size())]);
@@ -146,10 +155,10 @@ class WavePlanner {
 }  // namespace
 
 std::vector<std::uint32_t> plan_wave(const FleetBundle& bundle, const std::vector<WaveMember>& members,
-                                     RolloutStage relay_stage, RolloutStage camera_stage, std::uint64_t seed) {
+                                     std::uint64_t seed) {
   WavePlanner planner(bundle, members, seed);
-  Indexes wave = planner.choose_relays(relay_stage);
-  std::ranges::copy(planner.choose_cameras(camera_stage), std::back_inserter(wave));
+  Indexes wave = planner.choose_relays();
+  std::ranges::copy(planner.choose_cameras(), std::back_inserter(wave));
   return wave;
 }
 

@@ -51,10 +51,11 @@ TEST(WavePlannerTest, CutsOffACameraOnlyOnceNoOtherRelayIsLeft) {
     std::vector<WaveMember> members{{true, false}};
     while (members.size() < bundle.nodes.size()) members.push_back({random.draw_bernoulli(0.95), true});
     const std::size_t camera_count = count_routed_cameras(bundle, members, {});
-    for (RolloutStage stage = RolloutStage::kCanaries;; stage = RolloutStage::kProven) {
-      const std::vector<std::uint32_t> wave = plan_wave(bundle, members, stage, stage, random());
+    for (bool is_proven = false;; is_proven = true) {
+      for (WaveMember& member : members) member.is_proven = is_proven;
+      const std::vector<std::uint32_t> wave = plan_wave(bundle, members, random());
       if (wave.empty()) break;
-      if (stage == RolloutStage::kCanaries) {
+      if (!is_proven) {
         EXPECT_LE(wave.size(), 3) << seed;
       }
       const bool has_outage = count_routed_cameras(bundle, members, wave) < camera_count;
