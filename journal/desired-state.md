@@ -87,6 +87,6 @@ That thread parses the registry (1.7 s) after the site list (1.4 s), and writes 
 2. A relay that drops a neighbor by mistake still reaches a gateway, and does not revert. A second `apply` repairs it.
 3. A release that exits or hangs needs systemd to restart it.
 4. Every gateway holds the whole bundle, and the leader scans all nodes ten times a second. Neither was measured beyond 2,400 nodes.
-5. `up` has no management events. The systemd unit's filters list `memfd_create` and `execveat`, but no release was run under systemd.
+5. `up` has no management events. Releases have since [run under systemd](arm.md#under-systemd).
 6. The tunnel moves four segments per round trip. A first visit to a page of 2 MB takes minutes on a long chain.
 7. The planner counts a link of any quality as a route.

@@ -10,7 +10,7 @@ umask 022
 {
   install_packages product package
   mapfile -t settings < <(list_package_settings)
-  build_target build-package src/apps/all "${settings[@]}"
+  build_target build-package src/apps/all RIDGELINE_TESTBED_HOOKS:BOOL=ON "${settings[@]}"
   build_console build-package
   rm -f build-package/ridgeline_*.deb
   (cd build-package && cpack)

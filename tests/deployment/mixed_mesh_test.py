@@ -103,7 +103,8 @@ class MixedMeshTest(unittest.TestCase):
         mesh = self.mesh
         run_command("strip", "-o", "ridgeline-relay", BINARY_DIRECTORY / "ridgeline-relay")
         start_counts = [mesh.count_starts(site) for site in ARM_SITES]
-        mesh.run_operation("release", "output", "ridgeline-relay")
+        output = mesh.run_operation("release", "output", "ridgeline-relay")
+        self.assertIn("skipped: R32 (the release has no ridgeline-relay for armhf)", output)
         running_program = Path(f"/proc/{mesh.processes['NATIVE'].pid}/exe")
         self.assertTrue(running_program.read_bytes() == Path("ridgeline-relay").read_bytes())
         self.assertEqual(mesh.list_release_states(), dict.fromkeys(ARM_SITES, "skipped"))

@@ -12,7 +12,7 @@ import unittest
 from pathlib import Path
 
 import installation
-from installation import run_command, wait_until
+from installation import BINARY_DIRECTORY, run_command, wait_until
 from mixed_mesh import ARM_SITES, ROOT, SITES, MixedMesh
 
 # The guests' processors are emulated.
@@ -114,6 +114,8 @@ class SystemdTest(unittest.TestCase):
     def copy_programs(self):
         """Returns the directory of a release whose programs differ from all that have run."""
         directory = Path(shutil.copytree(ROOT / "dist/programs", Path(tempfile.mkdtemp(dir="."), "programs")))
+        (directory / "native").mkdir()
+        run_command("strip", "-o", directory / "native/ridgeline-relay", BINARY_DIRECTORY / "ridgeline-relay")
         for path in directory.glob("*/*"):
             path.write_bytes(path.read_bytes() + self.id().encode())
         return directory
@@ -131,6 +133,7 @@ class SystemdTest(unittest.TestCase):
     def test_one_release_reaches_every_architecture_and_survives_a_power_loss(self):
         directory = self.copy_programs()
         self.mesh.run_operation("release", "output", *directory.glob("*/*"))
+        self.assertEqual(self.mesh.list_release_states(), {})
         self.assert_programs_run(directory)
         for guest in self.guests.values():
             guest.power_off()
