@@ -227,7 +227,9 @@ export async function sendRequest(url: string, options: RequestOptions = {}): Pr
 export async function requestJson<T>(url: string, options?: RequestOptions): Promise<T> {
   const response = await sendRequest(url, options);
   const key = options?.firstItemKey;
-  const result = key ? response.text().then((text) => parseJsonList(text, key)) : response.json();
+  const result = key
+    ? response.arrayBuffer().then((bytes) => parseJsonList(new Uint8Array(bytes), key))
+    : response.json();
   const body = (await result.catch(throwUnreachable)) as T;
   // A failover may have aborted the request during a long parse.
   if (key && options.signal?.aborted) throwUnreachable();

@@ -4,6 +4,7 @@ import { useContext } from "preact/hooks";
 import { IncidentStore } from "../incidents/incident_store";
 import { prepareWorkingRelays } from "../map/diagnosis";
 import { listNodeProblems } from "../map/fleet";
+import { parseCameraNode } from "../map/geometry";
 import { getNowMs } from "../stream/clock";
 import { ViewerClient } from "../stream/viewer_client";
 import { ThumbnailPoller } from "../video/thumbnail_poller";
@@ -24,7 +25,7 @@ import {
 import { GroupStore } from "./groups";
 import { OverlayMap } from "./overlay_map";
 import { endSession, listOrigins, session, suspendSession } from "./session";
-import { indexInSlices, yieldToBrowser } from "./time_slices";
+import { indexInSlices, sortInSlices, yieldToBrowser } from "./time_slices";
 
 const CONNECTION_POLL_INTERVAL_MS = 100;
 const STATUS_INTERVAL_MS = 2000;
@@ -56,7 +57,7 @@ export class Backend {
   readonly tickCount = signal(0);
   /** Sorted by name; null until loaded. */
   readonly cameras = signal<Camera[] | null>(null);
-  readonly camerasById = computed(() => new Map(this.cameras.value?.map((camera) => [camera.id, camera])));
+  readonly camerasById = signal<ReadonlyMap<number, Camera>>(new Map());
   /** A steerable camera's site has its widest field of view. Null until loaded. */
   readonly listedSites = signal<Site[] | null>(null);
   /** Null if the gateway has none. It is loaded with the sites. */
@@ -66,18 +67,20 @@ export class Backend {
   /** A steerable camera's site has its current bearing and field of view. Empty until both lists are loaded. */
   readonly sites = computed<ReadonlyMap<string, Site>>(() => {
     if (!this.areListsLoaded.value) return new Map();
-    const sites = this.surveyedSites.value;
+    const [sites, cameraSites] = [this.surveyedSites.value, this.cameraSites.value];
     const aimed = new Map<string, Site>();
     for (const { id, steering } of this.cameras.value ?? []) {
-      const site = sites.get(`camera:${id}`);
+      const site = cameraSites.get(id);
+      if (!site || !(steering ?? site.steerable)) continue;
       const { bearing_deg = null, field_of_view_deg = null, tilt_deg } = steering?.pose ?? {};
-      if (site && (steering ?? site.steerable))
-        aimed.set(site.node, { ...site, bearing_deg, field_of_view_deg, tilt_deg });
+      aimed.set(site.node, { ...site, bearing_deg, field_of_view_deg, tilt_deg });
     }
     return new OverlayMap(sites, aimed);
   });
   /** With the terrain's tilts. */
   private readonly surveyedSites = signal<ReadonlyMap<string, Site>>(new Map());
+  /** The same, by camera. Looking each up by its node's name at every poll would stall the video. */
+  private readonly cameraSites = signal<ReadonlyMap<number, Site>>(new Map());
   private readonly camerasLoadTimeMs = signal(0);
   /** Requests can fail while the WebSocket works. */
   readonly areCamerasOutdated = signal(false);
@@ -244,10 +247,10 @@ export class Backend {
 
   startPollingNodes(): () => void {
     return this.startPolling(NODES_INTERVAL_MS, async () => {
-      this.nodes.value = await indexInSlices(
-        await this.callApi<FleetNode[]>("nodes", { firstItemKey: "node" }),
-        getNode,
-      );
+      const nodes = await indexInSlices(await this.callApi<FleetNode[]>("nodes", { firstItemKey: "node" }), getNode);
+      const cameras = this.cameras.peek() ?? [];
+      if (cameras.length > LONG_LIST_LENGTH) await prepareWorkingRelays(cameras);
+      this.nodes.value = nodes;
     });
   }
 
@@ -309,23 +312,28 @@ export class Backend {
   /** In place, since copying a state's relays at each poll of the cameras would stall the video. */
   private alignRelayAges(relays: ReadonlyMap<string, Relay>): void {
     const { agesMs, loadTimeMs } = this.relayReports;
-    const offsetMs = this.camerasLoadTimeMs.peek() - loadTimeMs;
+    // The engine would allocate each fractional age.
+    const offsetMs = Math.round(this.camerasLoadTimeMs.peek() - loadTimeMs);
     let index = 0;
     for (const relay of relays.values()) relay.age_ms = Math.max(0, (agesMs[index++] ?? 0) + offsetMs);
   }
 
   private async loadCameras(): Promise<void> {
     const cameras = await this.callApi<Camera[]>("cameras", { firstItemKey: "id" });
-    // Sorting takes linear time if the order is that of the previous list.
-    const byId = new Map(cameras.map((camera) => [camera.id, camera]));
-    const known = (this.cameras.peek() ?? []).flatMap(({ id }) => byId.get(id) ?? []);
-    const sorted = (known.length === cameras.length ? known : cameras).sort((left, right) =>
-      nameCollator.compare(left.name, right.name),
-    );
+    const byId = await indexInSlices(cameras, ({ id }) => id);
+    const known = (this.cameras.peek() ?? []).flatMap(({ id, name }) => {
+      const camera = byId.get(id);
+      return camera?.name === name ? camera : [];
+    });
+    const sorted =
+      known.length === cameras.length
+        ? known
+        : await sortInSlices(cameras, (left, right) => nameCollator.compare(left.name, right.name));
     if (cameras.length > LONG_LIST_LENGTH)
       await (this.relayPollerCount > 0 ? prepareWorkingRelays(sorted) : yieldToBrowser());
     batch(() => {
       this.cameras.value = sorted;
+      this.camerasById.value = byId;
       this.camerasLoadTimeMs.value = getNowMs();
       this.alignRelayAges(this.relays.peek());
     });
@@ -344,7 +352,12 @@ export class Backend {
       const site = surveyed.get(`camera:${id}`);
       if (site) surveyed.set(site.node, { ...site, tilt_deg });
     }
+    const cameraSites = await indexInSlices(
+      [...surveyed.values()].filter(({ node }) => node.startsWith("camera:")),
+      ({ node }) => parseCameraNode(node) ?? -1,
+    );
     batch(() => {
+      this.cameraSites.value = cameraSites;
       this.listedSites.value = sites;
       this.surveyedSites.value = surveyed;
       if (terrain?.version !== this.terrain.peek()?.version) this.terrain.value = terrain;

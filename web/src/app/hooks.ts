@@ -66,6 +66,15 @@ export function useRenderInterval(intervalMs: number): void {
   }, [intervalMs]);
 }
 
+/** Returns a count that grows by `step` after each repaint, until it reaches `total`. */
+export function useGrowingCount(total: number, step: number): number {
+  const [count, setCount] = useState(step);
+  useEffect(() => {
+    if (count < total) setCount(count + step);
+  }, [count, total, step]);
+  return count;
+}
+
 export function useElementSize(element: RefObject<Element>): { width: number; height: number } {
   const [size, setSize] = useState({ width: 0, height: 0 });
   useLayoutEffect(() => {

@@ -17,9 +17,9 @@ const isBottleneck = (report: Relay): boolean => report.queue_delay_ms >= DELAY_
 
 /** The longest delay is first. */
 export function listBottlenecks(relays: Iterable<Relay>): Relay[] {
-  return [...relays]
-    .filter((report) => isReportCurrent(report) && isBottleneck(report))
-    .sort((left, right) => right.queue_delay_ms - left.queue_delay_ms);
+  const bottlenecks: Relay[] = [];
+  for (const report of relays) if (isBottleneck(report) && isReportCurrent(report)) bottlenecks.push(report);
+  return bottlenecks.sort((left, right) => right.queue_delay_ms - left.queue_delay_ms);
 }
 
 export function formatRelayLoad({ rate_mbit_s, queue_delay_ms }: Relay): string {
@@ -62,6 +62,7 @@ export function listWorkingRelays(cameras: Camera[]): Set<string> {
 
 /** Fills that cache in short tasks. */
 export async function prepareWorkingRelays(cameras: Camera[]): Promise<void> {
+  if (workingRelaysByCameras.has(cameras)) return;
   const relays = new Set<string>();
   for (let index = 0; index < cameras.length; index += SLICE_CAMERA_COUNT) {
     addWorkingRelays(cameras.slice(index, index + SLICE_CAMERA_COUNT), relays);

@@ -12,7 +12,8 @@ const MAX_SITE_COUNT_FOR_RELAY_HITS = 400;
 const MAX_ZOOM = 17;
 /** A map that takes longer to paint continues in further tasks. */
 const PAINT_SLICE_MS = 30;
-const STEPS_PER_CLOCK_READING = 1000;
+const MAX_SITE_COUNT_FOR_ONE_TASK = 20_000;
+const STEPS_PER_CLOCK_READING = 300;
 /** Of a spot in the address. */
 const SPOT_ROUNDING_DEG = 1e-5;
 
@@ -101,12 +102,10 @@ export class MeshMap {
       { lat: -90, lng: -180 },
     ];
     for (const { latitude_deg: lat, longitude_deg: lng } of this.scene?.sites.values() ?? []) {
-      [min.lat, min.lng, max.lat, max.lng] = [
-        Math.min(min.lat, lat),
-        Math.min(min.lng, lng),
-        Math.max(max.lat, lat),
-        Math.max(max.lng, lng),
-      ];
+      min.lat = Math.min(min.lat, lat);
+      min.lng = Math.min(min.lng, lng);
+      max.lat = Math.max(max.lat, lat);
+      max.lng = Math.max(max.lng, lng);
     }
     this.fitPoints([min, max]);
   }
@@ -173,7 +172,9 @@ export class MeshMap {
     const viewport = { width, height, southWest: bounds.getSouthWest(), northEast: bounds.getNorthEast(), project };
     const steps = new MapPainter(context, viewport, scene).paint();
     this.isPainting = true;
-    for (let stepCount = 1, sliceStartMs = performance.now(); !steps.next().done; ++stepCount) {
+    // The task that has changed a large scene has used its slice.
+    const usedMs = scene.sites.size > MAX_SITE_COUNT_FOR_ONE_TASK ? PAINT_SLICE_MS : 0;
+    for (let stepCount = 1, sliceStartMs = performance.now() - usedMs; !steps.next().done; ++stepCount) {
       if (stepCount % STEPS_PER_CLOCK_READING > 0) continue;
       // A canvas only records its commands until it is read.
       context.getImageData(0, 0, 1, 1);

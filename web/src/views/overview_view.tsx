@@ -1,7 +1,7 @@
 import type { JSX } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { useBackend } from "../app/backend";
-import { useElementSize } from "../app/hooks";
+import { useElementSize, useGrowingCount } from "../app/hooks";
 import { searchSites } from "../app/search";
 import { createUserSignal } from "../app/session";
 import { chooseLayout } from "../app/tile_layout";
@@ -13,6 +13,8 @@ const TILE_WIDTHS = { "Fit all": 0, Small: 170, Large: 300 };
 const MIN_TILE_WIDTH = 80;
 /** As many as a large screen shows at the minimum width. */
 const PAGE_TILE_COUNT = 420;
+/** Laying out a whole page of pictures at once would block input. */
+const PICTURES_PER_REPAINT = 70;
 const chosenPageIndex = createUserSignal(0);
 const tileWidth = createUserSignal(TILE_WIDTHS["Fit all"]);
 const query = createUserSignal("");
@@ -38,6 +40,7 @@ export function OverviewView(): JSX.Element {
   const pageCount = Math.ceil(matches.length / PAGE_TILE_COUNT);
   const pageIndex = Math.max(Math.min(chosenPageIndex.value, pageCount - 1), 0);
   const cameras = matches.slice(pageIndex * PAGE_TILE_COUNT, (pageIndex + 1) * PAGE_TILE_COUNT);
+  const pictureCount = useGrowingCount(cameras.length, PICTURES_PER_REPAINT);
   const fittedWidth = Math.min(chooseLayout(cameras.length, width, height).tileWidth, 480);
   const columnWidth = tileWidth.value
     ? `minmax(${tileWidth.value}px, 1fr)`
@@ -81,9 +84,9 @@ export function OverviewView(): JSX.Element {
         </div>
       </div>
       <div class="thumbnails" ref={area} style={{ gridTemplateColumns: `repeat(auto-fill, ${columnWidth})` }}>
-        {cameras.map(({ id }) => (
+        {cameras.map(({ id }, index) => (
           <Tile key={id} camera={id}>
-            <ThumbnailPicture camera={id} />
+            {index < pictureCount && <ThumbnailPicture camera={id} />}
           </Tile>
         ))}
       </div>

@@ -10,7 +10,16 @@ import { searchSites } from "../app/search";
 import { createUserSignal } from "../app/session";
 import { copyLink } from "../app/toast";
 import { formatGeoPoint, parseGeoPoint } from "../map/coordinates";
-import { computeCourse, findIntendedSpot, type GeoPoint, getPosition, isHidden, type Sighting } from "../map/geometry";
+import {
+  computeCourse,
+  findIntendedSpot,
+  type GeoPoint,
+  getPosition,
+  isHidden,
+  listSitesNear,
+  parseCameraNode,
+  type Sighting,
+} from "../map/geometry";
 import { isAnswered, type TerrainAnswer } from "../map/terrain_queries";
 import type { Bearing, Fix } from "../map/triangulation";
 import { sendCommand } from "../steering/commands";
@@ -234,10 +243,12 @@ export function AimPanel(props: {
 }): JSX.Element | null {
   const { spot, sightings, sightlines } = props;
   const backend = useBackend();
-  const candidates = (backend.cameras.value ?? [])
-    .flatMap(({ id, name, steering, stall_cause }) => {
-      const site = backend.sites.value.get(`camera:${id}`);
-      if (!site || !steering || isHidden(sightlines?.get(id), plumeHeightM.value)) return [];
+  const candidates = listSitesNear(backend.listedSites.value ?? [], spot, rangeKm.value)
+    .flatMap((site) => {
+      const camera = backend.camerasById.value.get(parseCameraNode(site.node) ?? -1);
+      if (!camera) return [];
+      const { id, name, steering, stall_cause } = camera;
+      if (!steering || isHidden(sightlines?.get(id), plumeHeightM.value)) return [];
       return {
         id,
         name,
