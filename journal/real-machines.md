@@ -94,3 +94,8 @@ of relays and cameras instead of 32. Relays waited for a CPU for 19% of the time
 The fix of point 1 weights peers by acknowledged bytes. A short link that delays only its largest flow then shows only in the archive's queue.
 
 The 9 `unreported_missing` were not traced, since the history was too large to keep. The run with a power loss waits until the run without one holds.
+
+## The state, second series
+
+The question: now that slow viewer gateways hand on their cameras and viewers, does `state` hold on hosts with real steal time? `simulate` models that only
+as pauses. Relays and cameras get 48 hosts, so that their shortage does not hide the answer.
