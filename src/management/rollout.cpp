@@ -45,6 +45,7 @@ constexpr Duration kMinVideoTimeout = 15s;
 constexpr Duration kMaxVideoTimeout = 60s;
 // Exceeds the time in which the mesh learns a new path to a dropped neighbor.
 constexpr Duration kDroppedNeighborTimeout = kCallTimeout + 5s;
+constexpr const char* kStoppedReason = "its rollout has stopped";
 
 std::string describe_missing_video(const CameraObservation& observation, CameraId camera) {
   const std::optional<GapCause> cause =
@@ -235,10 +236,12 @@ std::vector<ExpectedVideo> Rollout::list_expected_video(NodeId node, MonotonicTi
 Rollout::TrialHealth Rollout::check_trial(MonotonicTime now, std::uint32_t index, Track track) const {
   const ManagementSettings& settings = state_.bundle->settings;
   TrialHealth health;
-  if (settings.accepts_outage && track == kFiles) return health;
   const NodeId node = state_.bundle->nodes[index].id;
   const SlotStatus& slot = get_slot(*entries_[index].status, track);
   const MonotonicTime start_time = entries_[index].status_time - slot.trial_age;
+  const MonotonicTime soak_end_time = start_time + (slot.baseline.has_restart ? get_soak(track) : 0s);
+  health.is_proven = entries_[index].status->uptime + (now - entries_[index].status_time) >= get_soak(track);
+  if (settings.accepts_outage && track == kFiles) return health;
   const MonotonicTime observation_time = std::max(start_time, disturbance_time_);
   // New keys alone cut nobody off for good, and a revocation must not revert.
   bool can_stop_video = slot.baseline.has_restart;
@@ -258,7 +261,7 @@ Rollout::TrialHealth Rollout::check_trial(MonotonicTime now, std::uint32_t index
   std::vector<ExpectedVideo> cameras = list_expected_video(node, start_time);
   std::ranges::copy(slot.baseline.cameras, std::back_inserter(cameras));
   const MonotonicTime recovery_time = start_time + kChangeEffectDelay + VideoMonitor::kProofDuration;
-  const MonotonicTime soak_end_time = start_time + (slot.baseline.has_restart ? get_soak(track) : 0s);
+  health.is_idle_relay = node.role == Role::kRelay && slot.baseline.has_restart && !video_.is_carrying_video(node);
   for (const ExpectedVideo& video : cameras) {
     if (!indexes_.contains({Role::kCamera, video.camera})) continue;
     const MonotonicTime proof_time = video_.get_proof_time(node, video);
@@ -282,10 +285,30 @@ void Rollout::follow_dropped_neighbors(MonotonicTime now, std::uint32_t index) {
   }
 }
 
+bool Rollout::record_proofs(MonotonicTime now, Track track) {
+  TrackState& state = tracks_[track];
+  bool has_unproven_relay = false;
+  for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+    Entry& entry = entries_[index];
+    const Role role = state_.bundle->nodes[index].id.role;
+    const SlotStatus* const slot = is_running(index, track) ? &get_slot(*entry.status, track) : nullptr;
+    const bool has_trial = slot != nullptr && slot->is_on_trial && slot->baseline.has_restart;
+    if ((!has_trial && entry.wave_track != track) || is_lost(now, entry)) continue;
+    const TrialHealth health = has_trial ? check_trial(now, index, track) : TrialHealth{.is_proven = false};
+    entry.has_soaked = health.is_proven;
+    if (health.is_proven) state.proven_targets.insert(get_target(index, track));
+    if (role == Role::kRelay && health.is_proven && !health.is_idle_relay)
+      state.forwarding_targets.insert(get_target(index, track));
+    has_unproven_relay |= role == Role::kRelay && !health.is_proven;
+  }
+  return has_unproven_relay;
+}
+
 void Rollout::update_waves(MonotonicTime now) {
   // A wave's routes are planned without another wave's restarts, but its soak holds up only its own track.
   bool is_node_away = now - disturbance_time_ < kDisturbanceDuration;
   std::array<bool, kTrackCount> is_soaking{};
+  const std::array has_unproven_relay{record_proofs(now, kFiles), record_proofs(now, kRelease)};
   is_rolling_out_ = false;
   for (std::uint32_t index = 0; index < entries_.size(); ++index) {
     Entry& entry = entries_[index];
@@ -302,7 +325,8 @@ void Rollout::update_waves(MonotonicTime now) {
     is_node_away = is_node_away || !is_running(index, track) || !is_live(now, index) ||
                    (get_slot(*entry.status, track).is_on_trial && !check_trial(now, index, track).has_recovered);
     // Once canaries have proven the files, their next wave waits only until this one is back.
-    is_soaking[track] |= track == kRelease || !tracks_[kFiles].proven_targets.contains(get_target(index, kFiles));
+    is_soaking[track] |=
+        !entry.has_soaked && (track == kRelease || !tracks_[kFiles].proven_targets.contains(get_target(index, kFiles)));
   }
   for (const Track track : {kFiles, kRelease}) {
     TrackState& state = tracks_[track];
@@ -310,6 +334,8 @@ void Rollout::update_waves(MonotonicTime now) {
     const Census relays = take_census(now, track, Role::kRelay);
     const Census cameras = take_census(now, track, Role::kCamera);
     state.is_halted |= relays.has_too_many_failures || cameras.has_too_many_failures;
+    state.has_untried_relay = state.is_halted || has_unproven_relay[track] || relays.ready_count > 0 ||
+                              (track == kRelease && relays.preparing_count > 0);
     if (state.is_halted) continue;
     is_rolling_out_ |= relays.ready_count + cameras.ready_count > 0 ||
                        (track == kRelease && relays.preparing_count + cameras.preparing_count > 0);
@@ -381,10 +407,14 @@ bool Rollout::add_files_steps(MonotonicTime now, std::uint32_t index, SyncReques
   if (!entry.refusals[kFiles].empty()) return false;
   if (files.is_on_trial) {
     const TrialHealth health = check_trial(now, index, kFiles);
-    if (health.is_proven && entry.status->uptime + (now - entry.status_time) >= request.files_soak) {
+    const bool is_outdated = !is_running(index, kFiles);
+    const bool is_deferred = health.is_idle_relay && (defers_idle_relay(index, kFiles) || is_outdated);
+    if (health.is_proven && !is_deferred) {
       request.confirmed_files_serial = files.running_serial;
     } else if (!health.failure.empty()) {
       request.files_revert = {files.running_serial, health.failure};
+    } else if (is_deferred && (tracks_[kFiles].is_halted || is_outdated)) {
+      request.files_revert = {files.running_serial, kStoppedReason};
     } else {
       return false;
     }
@@ -406,7 +436,7 @@ bool Rollout::add_release_steps(MonotonicTime now, std::uint32_t index, SyncRequ
   const NodeStatus& status = *entry.status;
   const TrackState& state = tracks_[kRelease];
   if (status.release.is_on_trial && (state.is_halted || !is_running(index, kRelease))) {
-    request.release_revert = {status.release.running_serial, "its rollout has stopped"};
+    request.release_revert = {status.release.running_serial, kStoppedReason};
     return true;
   }
   const TrialHealth health = status.release.is_on_trial ? check_trial(now, index, kRelease) : TrialHealth{};
@@ -418,8 +448,7 @@ bool Rollout::add_release_steps(MonotonicTime now, std::uint32_t index, SyncRequ
   // A node that runs the release still passes it on.
   if (status.image_serial != state.serial) request.manifest = state_.release->signed_manifest;
   if (entry.wave_track == kRelease && entry.is_order_pending) request.activated_release_serial = entry.wave_serial;
-  if (status.release.is_on_trial && health.is_proven &&
-      status.uptime + (now - entry.status_time) >= request.release_soak)
+  if (status.release.is_on_trial && health.is_proven && !(health.is_idle_relay && defers_idle_relay(index, kRelease)))
     request.confirmed_release_serial = state.serial;
   return request.manifest || request.activated_release_serial != 0 || request.confirmed_release_serial != 0;
 }

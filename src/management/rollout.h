@@ -55,6 +55,8 @@ class Rollout {
     std::array<bool, kTrackCount> has_sent_change{};
     // The serial of a change that the node has begun to take or has on trial, as far as its answers tell. Otherwise 0.
     std::array<std::uint64_t, kTrackCount> open_serials{};
+    // Its trial is proven, and awaits the confirmation.
+    bool has_soaked = false;
     // A neighbor has reverted, because the files cut this node off.
     bool is_held_back = false;
     std::array<std::string, kTrackCount> refusals;
@@ -76,6 +78,9 @@ class Rollout {
     MonotonicTime ready_time = kNever;
     // Those of which a node has restarted with success.
     std::set<ProgramTarget> proven_targets;
+    // Those of which a relay has carried video at the end of its soak.
+    std::set<ProgramTarget> forwarding_targets;
+    bool has_untried_relay = true;
   };
   // How a trial compares with its baseline.
   struct TrialHealth {
@@ -83,6 +88,8 @@ class Rollout {
     bool has_recovered = true;
     // And still did after its soak.
     bool is_proven = true;
+    // It is a relay that has restarted, and carries no video now.
+    bool is_idle_relay = false;
     // Why the node must revert, if it must.
     std::string failure;
     // The dropped neighbors that have yet to answer.
@@ -122,6 +129,13 @@ class Rollout {
   [[nodiscard]] std::vector<NeighborTicket> list_region_tickets(MonotonicTime now, std::uint32_t index) const;
   // Makes the neighbors that a trial has dropped answer a call, or holds their own files back if it has failed.
   void follow_dropped_neighbors(MonotonicTime now, std::uint32_t index);
+  // An idle relay stays on trial while another may yet show that the change stops video: once confirmed, it cannot
+  // revert.
+  [[nodiscard]] bool defers_idle_relay(std::uint32_t index, Track track) const {
+    return tracks_[track].has_untried_relay && !tracks_[track].forwarding_targets.contains(get_target(index, track));
+  }
+  // Returns whether a relay that restarts for `track` has yet to prove itself.
+  bool record_proofs(MonotonicTime now, Track track);
   // Returns false if no wave is due.
   bool start_wave(MonotonicTime now, Track track, const Census& relays, const Census& cameras);
   // Both return whether they have added a step.

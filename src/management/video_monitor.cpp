@@ -17,6 +17,11 @@ void VideoMonitor::Proof::add_sample(MonotonicTime now, bool has_video) {
   if (start_time <= now - kProofDuration) end_time = now;
 }
 
+MonotonicTime VideoMonitor::Camera::get_hop_time(NodeId relay) const {
+  const auto hop = std::ranges::find(observation.route, relay);
+  return hop == observation.route.end() ? kNever : hop_times[hop - observation.route.begin()];
+}
+
 void VideoMonitor::add_samples(MonotonicTime now, std::vector<CameraObservation> observations) {
   const bool was_interrupted = now - std::exchange(sample_time_, now) >= kProofDuration;
   cameras_by_node_.reset();
@@ -32,6 +37,10 @@ void VideoMonitor::add_samples(MonotonicTime now, std::vector<CameraObservation>
       camera.route.at(needs_main_stream ? 1 : 0)
           .add_sample(now, !was_interrupted && (!cause || is_source_failure(cause)));
     }
+    std::vector<MonotonicTime> hop_times;
+    hop_times.reserve(observation.route.size());
+    for (const NodeId relay : observation.route) hop_times.push_back(std::min(now, camera.get_hop_time(relay)));
+    camera.hop_times = std::move(hop_times);
     camera.observation = std::move(observation);
   }
 }
@@ -52,6 +61,14 @@ std::vector<ExpectedVideo> VideoMonitor::list_proven_video(NodeId node, Monotoni
     if (any_stream.end_time >= time) result.push_back({id, main_stream.end_time >= time});
   }
   return result;
+}
+
+bool VideoMonitor::is_carrying_video(NodeId relay) const {
+  return std::ranges::any_of(list_proven_video(relay, sample_time_), [&](const ExpectedVideo& video) {
+    const Camera& camera = cameras_.at(video.camera);
+    // A camera in reserve mode has proofs, but sends no video.
+    return !camera.observation.stall_cause && camera.get_hop_time(relay) <= sample_time_ - kProofDuration;
+  });
 }
 
 MonotonicTime VideoMonitor::get_proof_time(NodeId node, const ExpectedVideo& video) const {

@@ -35,6 +35,8 @@ class VideoMonitor {
   [[nodiscard]] MonotonicTime get_proof_time(NodeId node, const ExpectedVideo& video) const;
   // When the camera last waited for its boot after the reserve mode, which neither proves nor fails its video.
   [[nodiscard]] MonotonicTime get_wake_time(CameraId camera) const { return find_camera(camera).wake_time; }
+  // Whether some camera's present proof has crossed `relay` throughout.
+  [[nodiscard]] bool is_carrying_video(NodeId relay) const;
   [[nodiscard]] const CameraObservation& get_observation(CameraId camera) const {
     return find_camera(camera).observation;
   }
@@ -48,10 +50,15 @@ class VideoMonitor {
   };
   struct Camera {
     CameraObservation observation;
+    // Since when each relay of its route has been on it.
+    std::vector<MonotonicTime> hop_times;
     // Both are indexed by ExpectedVideo::needs_main_stream.
     std::array<Proof, 2> video;
     std::array<Proof, 2> route;
     MonotonicTime wake_time = kDistantPast;
+
+    // kNever if `relay` is not on its route.
+    [[nodiscard]] MonotonicTime get_hop_time(NodeId relay) const;
   };
 
   [[nodiscard]] const Camera& find_camera(CameraId camera) const;

@@ -12,11 +12,13 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr std::array kChain{NodeId{Role::kGateway, 0}, NodeId{Role::kRelay, 0}, NodeId{Role::kRelay, 1},
-                            NodeId{Role::kCamera, 0}};
+constexpr std::array kNodes{NodeId{Role::kGateway, 0}, NodeId{Role::kRelay, 0}, NodeId{Role::kRelay, 1},
+                            NodeId{Role::kCamera, 0}, NodeId{Role::kRelay, 2}};
 constexpr std::size_t kFirstRelay = 1;
 constexpr std::size_t kSecondRelay = 2;
 constexpr std::size_t kCamera = 3;
+// Parallel to the second relay, if the bundle has it.
+constexpr std::size_t kSpareRelay = 4;
 constexpr Duration kStep = 100ms;
 const Signer kSigner(Key{2});
 
@@ -27,7 +29,7 @@ class ChainNode final : FilesHost, MeshPort, Radio {
 
   void boot_node(MonotonicTime now) {
     agent.reset();
-    const NodeId id = kChain.at(index_);
+    const NodeId id = kNodes.at(index_);
     AgentConfig config{id, BootId{1}, now, kSigner.derive_provisioning_key(id), kSigner.get_public_key()};
     config.target = {id.role};
     config.log_message = [](std::string_view /*message*/) {};
@@ -44,9 +46,9 @@ class ChainNode final : FilesHost, MeshPort, Radio {
   void poll_node(MonotonicTime now, const std::shared_ptr<const Release>& release) {
     release_ = release;
     agent->poll(now, *this);
-    for (const Bytes& payload : std::exchange(packets_, {})) server_.handle_packet(now, kChain.at(index_), payload);
+    for (const Bytes& payload : std::exchange(packets_, {})) server_.handle_packet(now, kNodes.at(index_), payload);
     server_.poll(now, *this);
-    for (const Bytes& payload : std::exchange(packets_, {})) agent->handle_neighbor_packet(now, kChain[0], payload);
+    for (const Bytes& payload : std::exchange(packets_, {})) agent->handle_neighbor_packet(now, kNodes[0], payload);
     if (agent->is_restart_due()) boot_node(now);
   }
 
@@ -62,7 +64,7 @@ class ChainNode final : FilesHost, MeshPort, Radio {
  private:
   [[nodiscard]] LinkSettings check_files(const NodeConfigText& text) const override {
     LinkSettings settings;
-    if (text.keys != "unlinked" && index_ < kCamera) settings.neighbors[kChain.at(index_ + 1)] = "address";
+    if (text.keys != "unlinked" && index_ < kCamera) settings.neighbors[kNodes.at(index_ + 1)] = "address";
     return settings;
   }
   [[nodiscard]] bool needs_restart(const NodeConfigText& running, const NodeConfigText& text) const override {
@@ -73,7 +75,7 @@ class ChainNode final : FilesHost, MeshPort, Radio {
   [[nodiscard]] bool has_route() const override { return is_routed; }
   [[nodiscard]] Duration get_packet_wait() const override { return 0us; }
   [[nodiscard]] std::vector<NeighborSummary> list_neighbors(MonotonicTime /*now*/) const override {
-    return {{kChain[0], 1}};
+    return {{kNodes[0], 1}};
   }
   std::optional<Duration> send_to_neighbor(MonotonicTime /*now*/, NodeId /*neighbor*/,
                                            std::span<const Bytes> payloads) override {
@@ -98,18 +100,22 @@ class ChainNode final : FilesHost, MeshPort, Radio {
 class TrialHealthTest : public testing::Test {
  protected:
   TrialHealthTest() {
-    for (std::size_t index = kFirstRelay; index <= kCamera; ++index) nodes.at(index).emplace(index, now);
+    for (std::size_t index = kFirstRelay; index <= kSpareRelay; ++index) nodes.at(index).emplace(index, now);
     publish_files();
     run_for(10s);
   }
 
-  void publish_files(std::size_t node_count = kChain.size()) {
+  void publish_files(std::size_t node_count = kCamera + 1) {
     FleetBundle bundle{++serial, settings};
     for (std::uint32_t index = 0; index < node_count; ++index) {
       BundleNode& node =
-          bundle.nodes.emplace_back(make_bundle_node({kSigner}, {kChain.at(index), serial, files.at(index)}));
+          bundle.nodes.emplace_back(make_bundle_node({kSigner}, {kNodes.at(index), serial, files.at(index)}));
       if (index > 0) node.neighbors.push_back(index - 1);
       if (index + 1 < node_count) node.neighbors.push_back(index + 1);
+    }
+    if (node_count > kSpareRelay) {
+      bundle.nodes[kSpareRelay].neighbors.push_back(kFirstRelay);
+      bundle.nodes[kFirstRelay].neighbors.push_back(kSpareRelay);
     }
     state.bundle = std::make_shared<const FleetBundle>(std::move(bundle));
     rollout ? rollout->set_desired_state(state) : replace_leader();
@@ -131,19 +137,21 @@ class TrialHealthTest : public testing::Test {
   [[nodiscard]] bool is_reachable(std::size_t index) const {
     if (index == 0) return true;
     const ChainNode& node = *nodes.at(index);
-    const bool is_linked = index == kFirstRelay || nodes.at(index - 1)->agent->get_files().keys != "unlinked";
-    return is_linked && !node.is_down && now - node.boot_time >= 2s && is_reachable(index - 1);
+    const std::size_t parent = index == kCamera ? camera_relay : index == kSpareRelay ? kFirstRelay : index - 1;
+    const bool is_linked = parent == 0 || nodes.at(parent)->agent->get_files().keys != "unlinked";
+    return is_linked && !node.is_down && now - node.boot_time >= 2s && is_reachable(parent);
   }
 
   [[nodiscard]] CameraObservation observe_camera() const {
-    CameraObservation observation{.stall_cause = source_failure, .route = {kChain[kSecondRelay], kChain[kFirstRelay]}};
-    for (std::size_t index = kCamera; index >= kFirstRelay; --index) {
+    CameraObservation observation{.stall_cause = source_failure,
+                                  .route = {kNodes.at(camera_relay), kNodes[kFirstRelay]}};
+    for (const std::size_t index : {kCamera, camera_relay, kFirstRelay}) {
       const ChainNode& node = *nodes.at(index);
       const std::string& setting = node.agent->get_files().node;
       const GapCause cause = index == kCamera ? GapCause::kCameraSilent : GapCause::kCongestion;
       const bool is_in_burst = now.time_since_epoch() % 4s < 2s;
       if (setting == "no video" || (setting == "bursts" && !is_in_burst) ||
-          (index == broken_index && node.release_serial != 0))
+          (broken_indexes.contains(index) && node.release_serial != 0))
         observation.stall_cause = cause;
       if (setting == "only substream") observation.reduced_quality_cause = cause;
     }
@@ -156,7 +164,7 @@ class TrialHealthTest : public testing::Test {
     while (const auto call = rollout->take_due_call(now)) calls[call->first] = {call->second, now + 40s};
     std::erase_if(calls, [&](const auto& entry) {
       const auto& [request, deadline] = entry.second;
-      const std::size_t index = std::ranges::find(kChain, entry.first) - kChain.begin();
+      const std::size_t index = std::ranges::find(kNodes, entry.first) - kNodes.begin();
       std::optional<OperationResponse> response;
       if (is_reachable(index)) {
         rollout->record_contact(entry.first);
@@ -169,12 +177,15 @@ class TrialHealthTest : public testing::Test {
 
   void run_for(Duration duration) {
     for (const MonotonicTime end_time = now + duration; now < end_time; now += kStep) {
-      for (std::size_t index = kFirstRelay; index <= kCamera; ++index) {
+      for (std::size_t index = kFirstRelay; index <= kSpareRelay; ++index) {
         ChainNode& node = *nodes.at(index);
         node.is_routed = is_reachable(index);
         node.poll_node(now, state.release);
-        if (node.take_notification()) rollout->handle_notification(kChain.at(index));
+        if (node.take_notification()) rollout->handle_notification(kNodes.at(index));
       }
+      const std::size_t other_relay = kSecondRelay + kSpareRelay - camera_relay;
+      if (other_relay < state.bundle->nodes.size() && !is_reachable(camera_relay) && is_reachable(other_relay))
+        camera_relay = other_relay;
       if (now.time_since_epoch() % VideoMonitor::kSampleInterval == 0s) video.add_samples(now, {observe_camera()});
       rollout->update_waves(now);
       run_calls();
@@ -207,11 +218,13 @@ class TrialHealthTest : public testing::Test {
 
   MonotonicTime now{100s};
   ManagementSettings settings{.soak = 20s, .revert_timeout = 60s};
-  std::array<NodeConfigText, kChain.size()> files;
-  std::array<std::optional<ChainNode>, kChain.size()> nodes;
+  std::array<NodeConfigText, kNodes.size()> files;
+  std::array<std::optional<ChainNode>, kNodes.size()> nodes;
   std::uint64_t serial = 0;
-  // The node on which a release stops the video, or 0.
-  std::size_t broken_index = 0;
+  // The nodes on which a release stops the video.
+  std::set<std::size_t> broken_indexes;
+  // It changes only when that relay is down.
+  std::size_t camera_relay = kSecondRelay;
   std::optional<GapCause> source_failure;
   DesiredState state;
   VideoMonitor video;
@@ -233,7 +246,7 @@ TEST_F(TrialHealthTest, RevertsASettingThatStopsInterruptsOrReducesVideo) {
       files = {};
       files.at(index).node = setting;
       publish_files();
-      EXPECT_THAT(finish_files(), ElementsAre(testing::StartsWith(to_string(kChain.at(index)) +
+      EXPECT_THAT(finish_files(), ElementsAre(testing::StartsWith(to_string(kNodes.at(index)) +
                                                                   " reverted: the video of camera:0 has stopped")));
       EXPECT_TRUE(rollout->get_files_progress(now).is_halted);
       EXPECT_TRUE(has_full_video());
@@ -251,15 +264,38 @@ TEST_F(TrialHealthTest, HaltsBeforeTheNextWave) {
 
 TEST_F(TrialHealthTest, RevertsAReleaseThatStopsVideo) {
   for (const std::size_t index : {kSecondRelay, kCamera}) {
-    broken_index = index;
+    broken_indexes = {index};
     publish_release();
     run_for(200s);
     const RolloutProgress progress = rollout->get_release_progress(now);
     EXPECT_TRUE(progress.is_halted);
     EXPECT_THAT(describe_nodes(progress),
-                testing::Contains(testing::StartsWith(to_string(kChain.at(index)) + " reverted: the video")));
+                testing::Contains(testing::StartsWith(to_string(kNodes.at(index)) + " reverted: the video")));
     EXPECT_TRUE(has_full_video());
   }
+}
+
+TEST_F(TrialHealthTest, ConfirmsNoIdleRelayBeforeAnotherHasCarriedVideo) {
+  broken_indexes = {kFirstRelay, kSecondRelay, kSpareRelay};
+  // Each serial draws other waves.
+  for (int repeat = 0; repeat < 8; ++repeat) {
+    const bool is_release = repeat % 2 == 0;
+    for (const std::size_t index : broken_indexes) files.at(index).node = is_release ? "" : "no video";
+    publish_files(kNodes.size());
+    if (is_release) publish_release();
+    run_for(300s);
+    EXPECT_TRUE((is_release ? rollout->get_release_progress(now) : rollout->get_files_progress(now)).is_halted);
+    for (const std::size_t index : broken_indexes) {
+      ASSERT_EQ(nodes.at(index)->release_serial, 0) << repeat;
+      ASSERT_EQ(nodes.at(index)->agent->get_files().node, "") << repeat;
+    }
+  }
+}
+
+TEST_F(TrialHealthTest, ConfirmsAnIdleRelayThatIsTheOnlyOneToChange) {
+  files[kSpareRelay].node = "harmless";
+  publish_files(kNodes.size());
+  EXPECT_THAT(finish_files(), IsEmpty());
 }
 
 TEST_F(TrialHealthTest, ANewLeaderKnowsTheBaselineEvenAfterTheNodesPowerLoss) {
