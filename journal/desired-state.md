@@ -26,7 +26,7 @@ leaders plan waves independently.
 | Neighbors hold a ticket for each other: the mesh key, sealed with the owner's management key | Chosen: 62 bytes a neighbor, no gateway in the exchange, and no change to routing |
 
 A rotation keeps its three steps, since tickets alone would cause an outage. Behind a dark relay of a chain, video returned after 18 s for 7 hops at first. It takes about 10 s
-since a notification resends a waiting call, and a node answers recent requests as soon as it has tickets. Each hop still needs two calls ([415](bugs/rejoin-is-serial.md)).
+since a notification resends a waiting call, and a node answers recent requests as soon as it has tickets. [Tickets for a whole region](trial-health.md#rejoining-415) came later.
 
 **The image.** A receiver pulls one 80 KiB chunk at a time from one neighbor, and names the pieces that it lacks. Link retries are off for these packets, since a
 lost ack would bring a duplicate. The worst of 2,400 nodes received 1.02 times the size. Radios are unicast here, so the fountain code would save round trips
@@ -83,8 +83,8 @@ That thread parses the registry (1.7 s) after the site list (1.4 s), and writes 
 
 ## What stands in the way
 
-1. `--new-keys`, after a stolen gateway, needs SSH to every node. The gateways would have to keep the previous secret, and the old signing key sign the new one.
-2. A relay that drops a neighbor by mistake still reaches a gateway, and does not revert. A second `apply` repairs it.
+1. A stolen registry needs SSH to every node; a stolen gateway [no longer does](trial-health.md#a-stolen-gateway).
+2. A confirmed change cannot revert, and [an idle relay](bugs/bug-475-idle-relay-is-confirmed.md) has no proof of its own.
 3. A release that exits or hangs needs systemd to restart it.
 4. Every gateway holds the whole bundle, and the leader scans all nodes ten times a second. Neither was measured beyond 2,400 nodes.
 5. `up` has no management events. Releases have since [run under systemd](arm.md#under-systemd).

@@ -1,6 +1,7 @@
-# Four open faults of `apply`
+# Four faults of `apply`
 
-Found in [the review of fleet management](../reviews/review-fleet-and-fire.md), on the programs. None has a test yet.
+Found in [the review of fleet management](../reviews/review-fleet-and-fire.md), on the programs. **All are fixed**, as [the design](../trial-health.md) describes; for 443,
+each file is loaded by itself. `TrialHealthTest`, `ElectionTest` and `tests/deployment/apply_faults_test.py` test them. The rest of this page is the report.
 
 ## 440: a change that stops video is confirmed
 

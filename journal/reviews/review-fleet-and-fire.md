@@ -16,7 +16,7 @@ By a model that wrote neither, on a busy machine. It read the code, and then ran
 
 The last fix changed `FloodOfOneCameraLeavesRoomForTheOthers`, which expected the refusal of a camera's first alarm. It now expects that of a second one.
 
-Open: [440 to 443](../bugs/bugs-440-to-443-apply.md). With `revert_timeout_s = 12`, two healthy nodes behind the unwritable relay reverted; a path can take 30 s to return.
+Fixed later: [440 to 443](../bugs/bugs-440-to-443-apply.md). With `revert_timeout_s = 12`, two healthy nodes behind the unwritable relay reverted; a path can take 30 s to return.
 
 ## Tried without a find
 

@@ -1,0 +1,86 @@
+# What confirms a trial, and who has which keys
+
+## The problem
+
+[A review](reviews/review-fleet-and-fire.md) ran `apply` on the programs. A trial proved only that a call was answered, so `apply` exited with 0 after a wrong video source,
+a rate of 0.06 Mbit/s, a dropped link or a new port ([440 and 441](bugs/bugs-440-to-443-apply.md)). A gateway that was down blocked a revocation, and a stolen one meant SSH to
+every node. Each case in `tests/deployment/apply_faults_test.py` but the last failed on the earlier programs; the last one's option did not exist.
+
+Rejected options were weighed on paper, unless they have a figure.
+
+## The baseline of a trial
+
+| option | verdict |
+| --- | --- |
+| Withhold every confirmation while any camera that was live is not | One unrelated failure among 2,500 cameras, in a soak of 600 s, would revert a whole wave |
+| The leader remembers each node's cameras | `apply` restarts gateways, and a new leader would confirm anything |
+| The node checks its own counters | It cannot tell "routed around" from "broken", and a broken release would judge itself |
+| The leader sends the node's cameras with the change, and the node stores them with its trial | Chosen: 5 bytes a camera, and the leader still keeps no state |
+
+- **Video** counts after 3 s without a stall, at the earlier quality. A crippled relay passes a picture now and then, so one sample is no proof.
+- **Blame.** A camera's status that names its source excuses the relays. Nothing else does: the first silent node of a route could locate a fault, but behind a rate of
+  0.001 Mbit/s single calls succeed at random. So an unrelated outage of over 15 to 60 s reverts the nodes on trial on that route.
+- **Reloads** are checked only if they drop or move a neighbor that the node has heard, and that is still in the plan. New keys alone are never reverted for lack of video,
+  or any dark relay would undo a revocation.
+- **A gateway's files have no trial.** `apply` therefore compares the live cameras, and the nodes that lose a link, before and after. That takes 2 s.
+- **A new address** is refused without `--ssh`. A ticket's introduction now also replaces a listed neighbor's address, so only the moved node needs SSH.
+- `--accept-outage` exists because a deliberate outage, such as a new password before the camera is swapped, could otherwise never be applied.
+
+**Wrong guesses.**
+
+- "The baseline covers every relay." A canary is chosen so that no camera needs it. In a diamond, an idle relay confirmed a release that forwards no video, and could then not revert. Idle relays now
+  stay on trial, while later waves go ahead, until one relay has carried video or none is left to try.
+- The first version of that took the camera's last proof and its present route as evidence. The proof was from before the camera had moved there.
+- "A relay that `status` shows as up was up." A removed relay still counted as up when its row returned, so `apply --ssh` called it lost. Nodes that the leader cannot reach are now left out.
+
+## Rejoining (415)
+
+Each hop waited for two calls before it had its neighbors' tickets. Sending the files with the first call would have saved a third. Now the leader gives a node the tickets of up to 14 unreachable
+nodes behind it, which fit one frame, and each owner passes that frame on. The longest freeze after a dark relay of a chain returns, with 12 hops of 20% loss, on seeds 1 to 8:
+
+| dark relay | before | after | without a rotation |
+| --- | --- | --- | --- |
+| `relay:0`, beside the camera | 0.5 to 1.2 s | 0 to 0.9 s | 0 to 0.4 s |
+| `relay:5` | 3.4 to 7.2 s | 0.1 to 2.7 s | 0 to 0.4 s |
+| `relay:10`, beside the gateway | 4.7 to 10.7 s | 0.5 to 1.7 s | 0 to 0.5 s |
+
+## A gateway that misses a rotation (442)
+
+Merely continuing would leave it with the revoked key, and strand the nodes that only it reaches. A ticket over the radio would not come while the revoked node keeps it company.
+So a peer with a newer bundle sends it the mesh keys and its neighbors' tickets by wire, sealed with the management secret, which archive nodes lack. Without a peer, it uses the old key until the next `apply`.
+
+## A stolen gateway
+
+The thief had every secret that a node had: the management secret, the mesh key, and each node's files in `fleet.bin`. Keeping the previous secret on the gateways, as first planned, would have sent the new keys under one that he holds.
+So each node has a `provisioning_key`, derived from the signing key, and its files and tickets are sealed with it. It had to arrive with this release, the last that needs SSH. A ticket carries the management key too, so the gateways keep no old secret.
+
+| the thief tries | result |
+| --- | --- |
+| To read or forge files or tickets | He lacks both keys |
+| To replay an old ticket | Its serial is lower than that of the new files. Installed files have no serial, and took it in the first design; they now have a `key_epoch`. |
+| To keep nodes routed through his gateway | A ticket of a later epoch is taken even with a route |
+| To jam, or to call a node that has no new ticket yet | **Possible.** He can restart it, read its log, tunnel to its camera or make it revert. `apply` lists it until it is current. |
+
+The option is `--new-gateway-keys`. `--new-keys` still needs SSH, because it is for a stolen registry: that thief derives every provisioning key, so nothing tells the operator from him. One option for both would have failed silently in that case.
+
+## Adding one camera at 20,000
+
+`bench/planning/add_camera.py` has 120,000 sites. At a load average of about 50 on 32 cores, it took 13.5 and 14.0 s before, and 10.2 and 10.4 s after; a run at 70 took 12.6 s. The gains are from one profile of each version, in CPU time:
+
+| change | main thread | others |
+| --- | --- | --- |
+| The registry is parsed while the site list is | −1.9 s | +1.7 s |
+| No `stat` of 120,000 absent pending files, twice | −0.7 s | |
+| Wired nodes' files are compared and written in parallel | −0.7 s | about +0.7 s |
+| Neighbors' addresses come from a vector | | −3.0 s |
+| Byte strings are encoded whole | | −0.3 s |
+| All, with the noise of the file writes | 8.7 to 5.7 s | 21 to 19 s |
+
+The main thread still loads the site list (1.9 s), writes 270 MB (1.0 s), and places the cameras (0.7 s). The others format (6.8 s) and sign (4.1 s) the files of all nodes, since each has the bundle's serial.
+A serial for each node would let a run skip the unchanged ones.
+
+## Stricter tests
+
+- The checker no longer counts a restarting or broken node as down, so a rollout that freezes a picture for 5 s is a `slow_reroute`.
+- The deployment tests give the gateways `fleet.bin`. Two of them hold a relay at old keys, which now means that it has no `provisioning_key`.
+- A token that is revoked during `apply` must get 401 from both real gateways once nothing is pending.
