@@ -47,11 +47,12 @@ constexpr Duration kMaxVideoTimeout = 60s;
 constexpr Duration kDroppedNeighborTimeout = kCallTimeout + 5s;
 constexpr const char* kStoppedReason = "its rollout has stopped";
 
-std::string describe_missing_video(const CameraObservation& observation, CameraId camera) {
-  const std::optional<GapCause> cause =
-      observation.stall_cause ? observation.stall_cause : observation.reduced_quality_cause;
-  return "the video of " + to_string(NodeId{Role::kCamera, camera}) + " has stopped" +
-         (cause ? ": " + std::string(to_string(*cause)) : "");
+// Empty while the video arrives: its next proof may be under way.
+std::string describe_missing_video(const CameraObservation& observation, const ExpectedVideo& video) {
+  const std::optional<GapCause> cause = observation.find_cause(video.needs_main_stream);
+  if (!cause) return {};
+  return "the video of " + to_string(NodeId{Role::kCamera, video.camera}) +
+         " has stopped: " + std::string(to_string(*cause));
 }
 
 // Debian's name, as in the directories that packaging/build_node_packages.sh writes.
@@ -270,7 +271,7 @@ Rollout::TrialHealth Rollout::check_trial(MonotonicTime now, std::uint32_t index
     if (now - std::max({observation_time, proof_time, video_.get_wake_time(video.camera)}) >=
             std::clamp(settings.revert_timeout, kMinVideoTimeout, kMaxVideoTimeout) &&
         health.failure.empty())
-      health.failure = describe_missing_video(video_.get_observation(video.camera), video.camera);
+      health.failure = describe_missing_video(video_.get_observation(video.camera), video);
   }
   return health;
 }
@@ -295,10 +296,10 @@ bool Rollout::record_proofs(MonotonicTime now, Track track) {
     const bool has_trial = slot != nullptr && slot->is_on_trial && slot->baseline.has_restart;
     if ((!has_trial && entry.wave_track != track) || is_lost(now, entry)) continue;
     const TrialHealth health = has_trial ? check_trial(now, index, track) : TrialHealth{.is_proven = false};
-    entry.has_soaked = health.is_proven;
     if (health.is_proven) state.proven_targets.insert(get_target(index, track));
     if (role == Role::kRelay && health.is_proven && !health.is_idle_relay)
       state.forwarding_targets.insert(get_target(index, track));
+    entry.is_deferred = health.is_proven && health.is_idle_relay && defers_idle_relay(index, track);
     has_unproven_relay |= role == Role::kRelay && !health.is_proven;
   }
   return has_unproven_relay;
@@ -325,8 +326,8 @@ void Rollout::update_waves(MonotonicTime now) {
     is_node_away = is_node_away || !is_running(index, track) || !is_live(now, index) ||
                    (get_slot(*entry.status, track).is_on_trial && !check_trial(now, index, track).has_recovered);
     // Once canaries have proven the files, their next wave waits only until this one is back.
-    is_soaking[track] |=
-        !entry.has_soaked && (track == kRelease || !tracks_[kFiles].proven_targets.contains(get_target(index, kFiles)));
+    is_soaking[track] |= !entry.is_deferred &&
+                         (track == kRelease || !tracks_[kFiles].proven_targets.contains(get_target(index, kFiles)));
   }
   for (const Track track : {kFiles, kRelease}) {
     TrackState& state = tracks_[track];

@@ -55,8 +55,8 @@ class Rollout {
     std::array<bool, kTrackCount> has_sent_change{};
     // The serial of a change that the node has begun to take or has on trial, as far as its answers tell. Otherwise 0.
     std::array<std::uint64_t, kTrackCount> open_serials{};
-    // Its trial is proven, and awaits the confirmation.
-    bool has_soaked = false;
+    // It stays on trial after its soak, as defers_idle_relay() says, and holds up no wave.
+    bool is_deferred = false;
     // A neighbor has reverted, because the files cut this node off.
     bool is_held_back = false;
     std::array<std::string, kTrackCount> refusals;

@@ -28,8 +28,7 @@ void VideoMonitor::add_samples(MonotonicTime now, std::vector<CameraObservation>
   for (CameraObservation& observation : observations) {
     Camera& camera = cameras_[observation.camera];
     for (const bool needs_main_stream : {false, true}) {
-      const std::optional<GapCause> cause =
-          !observation.stall_cause && needs_main_stream ? observation.reduced_quality_cause : observation.stall_cause;
+      const std::optional<GapCause> cause = observation.find_cause(needs_main_stream);
       // A node switches off only a camera whose video works.
       camera.video.at(needs_main_stream ? 1 : 0)
           .add_sample(now, !was_interrupted && (!cause || cause == GapCause::kReserve));
@@ -77,7 +76,7 @@ MonotonicTime VideoMonitor::get_proof_time(NodeId node, const ExpectedVideo& vid
 }
 
 const VideoMonitor::Camera& VideoMonitor::find_camera(CameraId camera) const {
-  static const Camera kUnknownCamera;
+  static const Camera kUnknownCamera{{.stall_cause = GapCause::kNoRoute}};
   const auto entry = cameras_.find(camera);
   return entry == cameras_.end() ? kUnknownCamera : entry->second;
 }

@@ -16,6 +16,11 @@ struct CameraObservation {
   std::optional<GapCause> stall_cause;
   std::optional<GapCause> reduced_quality_cause;
   std::vector<NodeId> route;
+
+  // Empty while that video arrives.
+  [[nodiscard]] std::optional<GapCause> find_cause(bool needs_main_stream) const {
+    return !stall_cause && needs_main_stream ? reduced_quality_cause : stall_cause;
+  }
 };
 
 // Knows when each camera last had a *proof*: kProofDuration of uninterrupted video. A single picture is none, since a
