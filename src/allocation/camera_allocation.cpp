@@ -50,7 +50,6 @@ constexpr double kMaxShedCpuDelaySeconds = 0.2;
 constexpr double kLateOwnDelaySeconds = 1.2;
 
 constexpr double kNoSpareDelaySeconds = 0.25;
-constexpr Duration kMaxSpareOwnDelay = 1100ms;
 constexpr double kSpareMemorySeconds = 5;
 
 double compute_standing_delay_s(const CameraAllocation::Inputs& inputs) {
@@ -138,9 +137,7 @@ void CameraAllocation::update_spare_capacity(double elapsed_s, const Inputs& inp
                 2 * kCpuDelayWeight * peak_cpu_delay_s_});
   mean_backfill_delay_s_ = std::lerp(std::min(delay_s, 2 * kNoSpareDelaySeconds), mean_backfill_delay_s_,
                                      std::exp(-elapsed_s / kSpareMemorySeconds));
-  // Radios' own queues show only in the confirmations.
-  latest_backfill_delay_s_ =
-      std::max(delay_s, to_seconds(std::max(inputs.own_delay, inputs.own_wait) - kMaxSpareOwnDelay));
+  latest_backfill_delay_s_ = delay_s;
   allocation_.backfill_bytes_per_second =
       backfill_controller_.update_rate(elapsed_s, {.backfill_delay = inputs.backfill_delay,
                                                    .live_delay = from_seconds(live_delay_s),

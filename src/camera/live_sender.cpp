@@ -197,11 +197,11 @@ MonotonicTime LiveSender::compute_hold_time(const Entry& entry, const Entry* pre
   if (previous->complete_time == kNever) return limit;
   // The camera has left that gateway because its route is slower.
   if (previous->gateway != entry.gateway && !has_left_failed_gateway(previous->gateway)) return limit;
-  // A larger block needs longer on the route.
+  // A larger block needs longer on the route. A spacing beyond its duration would delay the next block in turn.
   const double size_ratio = static_cast<double>(previous->block->count_source_symbols()) /
                             static_cast<double>(entry.block.value().count_source_symbols());
   const double spacing_s =
-      to_seconds(std::min(previous->header.duration, kBlockDuration)) / 2 * std::max(1.0, size_ratio);
+      to_seconds(std::min(previous->header.duration, kBlockDuration)) * std::clamp(size_ratio / 2, 0.5, 1.0);
   return std::min(limit, previous->complete_time + from_seconds(spacing_s));
 }
 
@@ -218,9 +218,8 @@ MonotonicTime LiveSender::send_symbols(MonotonicTime now, Entry& entry, const En
     const Duration max_timeout = block.get_plan().is_paced() ? timeout : kMaxConfirmationTimeout;
     entry.overdue_time = std::min(entry.overdue_time, now + std::min(timeout, max_timeout));
     if (stream_ == StreamKind::kMain && !block.get_plan().is_paced()) {
-      entry.tail_schedule =
-          plan_tail_repair(now, block.count_source_symbols(), uplink_.gateway_client.get_route().base_round_trip,
-                           uplink_.allocation.get_spare_share());
+      entry.tail_schedule = plan_tail_repair(now, block.count_tail_symbols(), uplink_.gateway_client.get_route(),
+                                             uplink_.allocation.get_spare_share());
     }
   }
   if (block.is_finished()) report_sent(entry);
@@ -288,12 +287,11 @@ bool LiveSender::may_repair(MonotonicTime now, const Entry& entry, bool is_small
          can_arrive(now, entry.header.capture_time, get_max_repair_age(entry));
 }
 
-// After a change of primary, a block stays with a gateway that still works.
+// After a change of primary, a block stays with a gateway that still works, however late it is. Cameras leave a gateway
+// that has a queue, and second copies of their queued blocks would overload the next one.
 void LiveSender::follow_primary(MonotonicTime now, Entry& entry) {
   const std::optional<GatewayId> primary = uplink_.gateway_client.get_primary();
-  if (!primary || primary == entry.gateway) return;
-  if (now < entry.overdue_time && !uplink_.gateway_client.has_failed(entry.gateway)) return;
-  if (!may_repair(now, entry)) return;
+  if (!primary || !has_left_failed_gateway(entry.gateway) || !may_repair(now, entry)) return;
   entry.gateway = *primary;
   restart_block(now, entry);
 }
@@ -312,12 +310,13 @@ void LiveSender::send_reserve_symbols(MonotonicTime now, Entry& entry) {
 }
 
 // One symbol makes the gateway report how many it has, even if it has none or does not know that the block has closed.
+// It has the block's class: if it passed the queued symbols, the report would count them as lost.
 MonotonicTime LiveSender::probe_block(MonotonicTime now, Entry& entry) {
   OutgoingBlock& block = entry.block.value();
   if (!block.is_finished()) return kNever;
   if (now >= entry.probe_time) {
-    send_repair(now, entry, 1);
-    // The interval doubles, since probes pass the queues and would otherwise grow with them.
+    if (may_repair(now, entry, /*is_small=*/true)) block.send_repair_symbols(1, make_sink(now, entry));
+    // The interval doubles, so that the probes do not grow with the queues.
     entry.probe_time = now + std::max(timer_.get_timeout(), now - std::max(entry.complete_time, entry.repair_time));
   }
   return can_arrive(now, entry.header.capture_time, get_max_repair_age(entry)) ? entry.probe_time : kNever;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kBurstMarginCount = 8;
 // A larger burst is spread even if it is flushed, since it would overflow the relays' queues.
 constexpr std::size_t kMaxFlushedCount = 192;
+// About half of a long route's block. It includes the keyframe, which is most of its block's bytes.
+constexpr Duration kHeadDuration = 150ms;
 
 }  // namespace
 
@@ -35,6 +37,7 @@ void OutgoingBlock::release_burst(Duration block_duration, bool is_flushed) {
   const bool is_whole = is_flushed && filled_count <= kMaxFlushedCount;
   released_count_ += is_whole ? filled_count : std::min(filled_count, even_count + kBurstMarginCount);
   released_duration_ = block_duration;
+  if (!is_closed_ && block_duration < kHeadDuration) head_count_ = released_count_;
 }
 
 bool OutgoingBlock::has_room(std::size_t frame_size) const {
@@ -93,7 +96,7 @@ void OutgoingBlock::send_repair_symbols(std::size_t count, const SymbolSink& sin
 }
 
 void OutgoingBlock::restart() {
-  sent_count_ = 0;
+  sent_count_ = head_count_ = 0;
   round_ = (round_ + 1) % kSymbolRoundCount;
   deadline_ = kNever;
 }

@@ -38,6 +38,8 @@ class OutgoingBlock {
   [[nodiscard]] std::size_t get_sent_count() const { return sent_count_; }
   // An estimate until the last segment.
   [[nodiscard]] std::size_t count_source_symbols() const;
+  // The source symbols that left too shortly before the last one to make up for a few link retries.
+  [[nodiscard]] std::size_t count_tail_symbols() const { return count_source_symbols() - head_count_; }
 
  private:
   [[nodiscard]] std::size_t count_planned_symbols() const;
@@ -53,6 +55,8 @@ class OutgoingBlock {
   // The symbols, and the block's duration, up to the end of the last burst.
   std::size_t released_count_ = 0;
   Duration released_duration_{};
+  // The source symbols that are not in the tail.
+  std::size_t head_count_ = 0;
   std::size_t repair_count_ = 0;
   std::uint8_t round_ = 0;
   bool is_closed_ = false;

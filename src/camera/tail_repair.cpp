@@ -8,8 +8,12 @@ namespace {
 
 // On a shorter route, the slowest blocks are neither late nor overtaken by their successors.
 constexpr Duration kMinBaseRoundTrip = 120ms;
-// The packets of a block's second half are those that can still be on their way when the others have arrived.
-constexpr double kRepairShare = 0.5;
+// Of the block's tail, whose packets can still be on their way when the others have arrived.
+constexpr double kRepairShare = 0.8;
+// The count falls to 0 between these ratios of a route's congestion surcharge to its distance. Half-duplex radios are
+// then about 60% busy, and further symbols would delay the others by more than they save.
+constexpr double kMinBusySurchargeRatio = 0.5;
+constexpr double kMaxBusySurchargeRatio = 1;
 // Bounds the coding time, which grows with both counts. Half of a block of 5.5 Mbit/s.
 constexpr double kMaxSymbolCount = 128;
 constexpr std::size_t kBurstCount = 3;
@@ -30,11 +34,15 @@ std::size_t TailRepair::take_due_symbols(MonotonicTime now) {
   return due_count;
 }
 
-TailRepair plan_tail_repair(MonotonicTime now, std::size_t source_count, Duration base_round_trip, double spare_share) {
-  if (base_round_trip < kMinBaseRoundTrip) return {};
+TailRepair plan_tail_repair(MonotonicTime now, std::size_t tail_count, const RouteAdvertisement& route,
+                            double spare_share) {
+  if (route.base_round_trip < kMinBaseRoundTrip) return {};
+  const double surcharge_ratio = route.congestion_surcharge_m / std::max<double>(1, route.distance_m);
+  const double idle_share =
+      (kMaxBusySurchargeRatio - surcharge_ratio) / (kMaxBusySurchargeRatio - kMinBusySurchargeRatio);
   const double symbol_count =
-      std::clamp<double>(kRepairShare * static_cast<double>(source_count), kBurstCount, kMaxSymbolCount);
-  return {now, static_cast<std::size_t>(std::lround(spare_share * symbol_count))};
+      std::clamp<double>(kRepairShare * static_cast<double>(tail_count), kBurstCount, kMaxSymbolCount);
+  return {now, static_cast<std::size_t>(std::lround(std::clamp(idle_share, 0.0, spare_share) * symbol_count))};
 }
 
 }  // namespace ridgeline

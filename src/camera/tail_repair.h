@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/units.h"
+#include "wire/radio_frame.h"
 
 namespace ridgeline {
 
@@ -23,8 +23,10 @@ class TailRepair {
   std::size_t burst_count_ = 0;
 };
 
-// For a block whose last source symbol has just left. Load can only lower the result: `base_round_trip` has no waits in
-// queues or for the CPU, and `spare_share` falls with both.
-TailRepair plan_tail_repair(MonotonicTime now, std::size_t source_count, Duration base_round_trip, double spare_share);
+// For a block whose last source symbol has just left. Load can only lower the result: the route's base round trip has
+// no waits in queues or for the CPU, `spare_share` falls with both, and its surcharge rises with the radios'
+// utilization.
+TailRepair plan_tail_repair(MonotonicTime now, std::size_t tail_count, const RouteAdvertisement& route,
+                            double spare_share);
 
 }  // namespace ridgeline

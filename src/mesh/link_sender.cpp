@@ -40,6 +40,10 @@ constexpr Duration kMaxTimeout = 600ms;
 constexpr double kMinCostWeight = 0.5;
 // A longer timeout comes from jitter or a queue, which repeats would only lengthen.
 constexpr Duration kMaxRepeatTimeout = 20ms;
+// A busier radio has no airtime for frames that may be lost, and its silence may be a slowdown.
+constexpr double kMaxBlindUtilization = 0.7;
+// The rest of a silent link's sequence numbers is left to new frames.
+constexpr std::size_t kMaxRepeatingFrameCount = kAckWindowSize / 8;
 // The interval of the probes that packets wait for, as a share of the timeout, and their greatest share of the airtime.
 constexpr double kAwaitedProbeGain = 0.3;
 constexpr int kInverseProbeShare = 20;
@@ -241,6 +245,9 @@ void LinkSender::handle_timeout(MonotonicTime now) {
   const Duration extension = has_no_alternative && !node_.has_retries ? kMaxLinkTimeoutExtension : 2 * timeout;
   const bool has_failed = loss_detector_.handle_timeout(now, std::min(extension, kMaxLinkTimeoutExtension));
   if (has_no_alternative) await_link();
+  if (has_no_alternative && can_send_blindly(timeout) && get_silence(now) > kMaxRepeatTimeout &&
+      channel_->get_meter().get_utilization() < kMaxBlindUtilization)
+    release_window(now - timeout);
   for (SentFrame& frame : frames_) {
     if (!frame.is_abandoned && (has_failed || should_resend(now, frame, timeout))) abandon_frame(frame);
   }
@@ -248,6 +255,17 @@ void LinkSender::handle_timeout(MonotonicTime now) {
   channel_->confirm_departure(frames_.back().reservation);
   frames_.clear();
   abandoned_count_ = 0;
+}
+
+bool LinkSender::can_send_blindly(Duration timeout) const {
+  return tolerates_fades() && are_frames_cheap() && timeout < kMaxRepeatTimeout;
+}
+
+// Only the acks may be in a fade. New frames then still arrive, and otherwise they take airtime that has no other use.
+void LinkSender::release_window(MonotonicTime departure_time) {
+  const auto end = std::ranges::find_if(
+      frames_, [&](const SentFrame& frame) { return frame.get_departure_time() > departure_time; });
+  if (end != frames_.begin()) channel_->confirm_departure(std::prev(end)->reservation);
 }
 
 // Load only raises the count.
@@ -272,10 +290,11 @@ int LinkSender::compute_required_timeout_count(const SentFrame& frame) const {
 // gateway. An unanswered probe does show a fade toward the neighbor, since its answer returns on two paths.
 bool LinkSender::should_resend(MonotonicTime now, const SentFrame& frame, Duration timeout) const {
   const Packet& packet = *frame.packet;
-  // Repeated with each probe, the packet crosses as soon as the fade ends.
-  if (frame.is_sole_link && packet.is_urgent() && has_spare_capacity() && tolerates_fades() &&
-      timeout < kMaxRepeatTimeout)
-    return true;
+  if (frame.is_sole_link && can_send_blindly(timeout)) {
+    if (frames_.size() > kMaxRepeatingFrameCount) return false;
+    // Repeated with each probe, the packet crosses as soon as the fade ends.
+    if (packet.is_urgent() && has_spare_capacity()) return true;
+  }
   const auto timeout_count = static_cast<int>(
       std::min<std::int64_t>((now - frame.get_departure_time()) / timeout, loss_detector_.get_probe_count() + 1));
   if (timeout_count == 0) return false;

@@ -123,6 +123,10 @@ class LinkSender {
   [[nodiscard]] bool has_spare_capacity() const;
   // A frame in a fade is lost for good without retries, and takes many times its airtime on a radio with its own.
   [[nodiscard]] bool tolerates_fades() const;
+  // Whether a link without an alternative may carry frames while it is silent.
+  [[nodiscard]] bool can_send_blindly(Duration timeout) const;
+  // The frames that were to leave by `departure_time` no longer count against the radio's window.
+  void release_window(MonotonicTime departure_time);
   void detect_overflow(MonotonicTime now, const SentFrame& frame, bool is_received);
   // When the ack of the oldest unacked aggregate is overdue.
   [[nodiscard]] MonotonicTime compute_ack_deadline() const;

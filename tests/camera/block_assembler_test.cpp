@@ -39,6 +39,17 @@ std::vector<Bytes> make_payloads(const SealedBlockId& id = {.block = kBlockId}, 
   return payloads;
 }
 
+TEST(OutgoingBlockTest, TailOmitsTheFirstFramesUnlessTheyAreSentAgain) {
+  OutgoingBlock block({kCameraKey, {BootId{1}, 0}, {.camera = kCamera, .id = kBlockId}, 0, 0}, {kSymbolSize}, kNow);
+  for (std::uint16_t count = 1; count <= kFrameCount; ++count) {
+    block.append_segment({make_random_bytes(kFrameBytes, count), count, count * 100ms, 0ms, count == kFrameCount}, 0,
+                         {.is_flushed = true});
+  }
+  EXPECT_EQ(block.count_tail_symbols(), 4U);
+  block.restart();
+  EXPECT_EQ(block.count_tail_symbols(), 6U);
+}
+
 class BlockAssemblerTest : public testing::Test {
  protected:
   BlockAssemblerTest() { assembler.set_key(kCameraKey); }
@@ -228,6 +239,24 @@ struct SequenceRecorder final : BlockDecoder::Listener {
 
   std::map<CameraId, std::vector<BlockHeader>> headers;
 };
+
+TEST(BlockDecoderTest, ReportsTheBlocksOfOneBatchInCaptureOrder) {
+  const BackgroundRunner run_inline = [](const std::function<void()>& task) { task(); };
+  for (const BackgroundRunner& run_in_background : {BackgroundRunner{}, run_inline}) {
+    SequenceRecorder recorder;
+    BlockDecoder decoder({.run_in_background = run_in_background}, recorder);
+    decoder.set_camera_keys({{kCamera, kCameraKey}});
+    for (const BlockId block : {kBlockId.get_successor(), kBlockId}) {
+      for (const Bytes& payload : make_payloads({.block = block}))
+        decoder.add_symbol(kNow, {.header = {.endpoint = {Role::kCamera, kCamera}}, .payload = payload}, false);
+    }
+    decoder.poll(kNow);
+    const std::vector<BlockHeader>& headers = recorder.headers[kCamera];
+    ASSERT_EQ(headers.size(), 2U);
+    EXPECT_EQ(headers[0].id, kBlockId);
+    EXPECT_EQ(headers[1].id, kBlockId.get_successor());
+  }
+}
 
 TEST(BlockDecoderTest, ParallelTasksReportWhatInlineDecodingDoes) {
   constexpr CameraId kCameraCount = 50;

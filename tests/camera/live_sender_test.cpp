@@ -60,10 +60,26 @@ class LiveSenderTest : public testing::Test {
     }
   }
 
+  // Answers the oldest status that the camera still accepts an answer to.
+  void answer_status(GatewayId gateway, bool is_turned_away) {
+    const SealScope scope{Key{2}, kCameraIndex, SealPurpose::kFeedback, BootId{kCameraIndex + 1}};
+    FeedbackMessage feedback;
+    feedback.has_clock_bound = true;
+    feedback.is_turned_away = is_turned_away;
+    for (feedback.status_counter = 1; feedback.status_counter < 100; ++feedback.status_counter) {
+      const Bytes payload = seal_message(scope, {BootId{gateway + 1}, 1}, encode_feedback(feedback));
+      if (uplink_.gateway_client.open_feedback(now, gateway, payload)) return;
+    }
+    FAIL() << "no status of the camera can be answered";
+  }
+
+  [[nodiscard]] std::optional<GatewayId> get_primary() const { return uplink_.gateway_client.get_primary(); }
+
   MonotonicTime now{100s};
   // Of the video packets at each gateway.
   std::array<Bid, 2> max_bids{};
   int packet_count = 0;
+  int essential_packet_count = 0;
 
  private:
   static constexpr std::size_t kCameraIndex = 2;
@@ -78,6 +94,7 @@ class LiveSenderTest : public testing::Test {
               if (frame.header.kind != PacketKind::kVideo) return;
               max_bids[index] = std::max(max_bids[index], frame.header.bid);
               ++packet_count;
+              essential_packet_count += frame.header.priority == Priority::kEssential ? 1 : 0;
             }};
   }
 
@@ -98,6 +115,19 @@ TEST_F(LiveSenderTest, ABlockThatIsResentToAnotherGatewayBidsItsAge) {
   EXPECT_GT(max_bids[1], max_bids[0] + 1s);
 }
 
+TEST_F(LiveSenderTest, AnOverdueBlockStaysWithAGatewayThatWorks) {
+  send_block(0);
+  run_for(50ms);
+  const int source_count = packet_count;
+  answer_status(0, /*is_turned_away=*/true);
+  answer_status(1, /*is_turned_away=*/false);
+  run_for(1s);
+  ASSERT_EQ(get_primary(), 1U);
+  ASSERT_TRUE(sender.has_overdue_block(now));
+  // The probe.
+  EXPECT_EQ(packet_count, source_count + 1);
+}
+
 TEST_F(LiveSenderTest, ABlockOnASlowRouteIsOverdueInTimeForTheSubstream) {
   confirm_blocks_after(700ms, 10);
   send_block(10);
@@ -105,6 +135,15 @@ TEST_F(LiveSenderTest, ABlockOnASlowRouteIsOverdueInTimeForTheSubstream) {
   EXPECT_FALSE(sender.has_overdue_block(now));
   run_for(150ms);
   EXPECT_TRUE(sender.has_overdue_block(now));
+}
+
+TEST_F(LiveSenderTest, AProbeDoesNotPassItsBlocksQueuedSymbols) {
+  send_block(0);
+  run_for(100ms);
+  const int source_count = packet_count;
+  run_for(1s);
+  EXPECT_EQ(packet_count, source_count + 1);
+  EXPECT_EQ(essential_packet_count, 0);
 }
 
 TEST_F(LiveSenderTest, RepairsHalfABlockOnACongestedRouteAndAgainAtTheNextReport) {

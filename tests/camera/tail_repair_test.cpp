@@ -9,8 +9,13 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
-std::vector<std::size_t> list_burst_sizes(Duration base_round_trip, double spare_share, std::size_t source_count = 24) {
-  TailRepair repair = plan_tail_repair({}, source_count, base_round_trip, spare_share);
+std::vector<std::size_t> list_burst_sizes(Duration base_round_trip, double spare_share, std::size_t tail_count = 15,
+                                          float congestion_surcharge_m = 0) {
+  RouteAdvertisement route;
+  route.distance_m = 100'000;
+  route.congestion_surcharge_m = congestion_surcharge_m;
+  route.base_round_trip = base_round_trip;
+  TailRepair repair = plan_tail_repair({}, tail_count, route, spare_share);
   EXPECT_EQ(repair.take_due_symbols({}), 0);
   std::vector<std::size_t> burst_sizes;
   while (repair.get_deadline() != kNever) burst_sizes.push_back(repair.take_due_symbols(repair.get_deadline()));
@@ -25,6 +30,12 @@ TEST(TailRepairTest, RepairsOnlyOnALongRoute) {
 TEST(TailRepairTest, ShrinksAndEndsAsTheLoadRises) {
   EXPECT_THAT(list_burst_sizes(1s, 0.5), ElementsAre(2, 2, 2));
   EXPECT_THAT(list_burst_sizes(1s, 0), IsEmpty());
+}
+
+TEST(TailRepairTest, ShrinksAndEndsAsTheRadiosFill) {
+  EXPECT_THAT(list_burst_sizes(1s, 1, 15, 40'000), ElementsAre(4, 4, 4));
+  EXPECT_THAT(list_burst_sizes(1s, 1, 15, 75'000), ElementsAre(2, 2, 2));
+  EXPECT_THAT(list_burst_sizes(1s, 1, 15, 200'000), IsEmpty());
 }
 
 TEST(TailRepairTest, BoundsTheSymbolCount) {

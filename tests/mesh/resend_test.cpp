@@ -67,6 +67,30 @@ TEST_F(ResendTest, NoAgeMakesAPacketSkipItsProbe) {
   EXPECT_FALSE(time_out_packet(Priority::kWatched, 1, /*has_arrived=*/true));
 }
 
+TEST_F(ResendTest, ABusySoleLinkKeepsTakingNewFramesWhileItsAcksAreLost) {
+  const auto send_frame = [&] {
+    sender.record_transmission(channel.reserve_airtime(now, {.timeout = sender.get_timeout()}, 200us),
+                               make_packet({}, {}, now, 0, {}), /*is_sole_link=*/true, /*has_ack_copy=*/false);
+  };
+  for (int count = 0; count < 20; ++count) {
+    send_frame();
+    now += 4ms;
+    sender.handle_ack({now, now - 4ms}, {.range = sender.make_probe_request(), .received = 1});
+  }
+  // Two frames a millisecond, each a retry if there is one.
+  std::size_t new_count = 0;
+  for (const MonotonicTime end_time = now + 200ms; now < end_time; now += 500us) {
+    channel.begin_batch(now);
+    sender.handle_timeout(now);
+    if (sender.is_probe_due(now)) sender.record_probe(now, now);
+    if (!sender.can_send(now)) continue;
+    send_frame();
+    if (node.retries.empty()) ++new_count;
+    if (!node.retries.empty()) node.retries.pop_back();
+  }
+  EXPECT_GT(new_count, 300U);
+}
+
 TEST_F(ResendTest, WithoutRetriesAnIdleLinkTakesFewFramesUntilItIsAcked) {
   node.has_retries = false;
   channel.begin_batch(now);

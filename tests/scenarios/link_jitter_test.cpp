@@ -42,13 +42,13 @@ OnTimeRatios measure_heavy_jitter(const char* rate) {
 
 TEST(LinkJitter, DelaysLittleVideoWithOver100MillisecondsOnEachOfEightHops) {
   const OnTimeRatios ratios = measure_heavy_jitter("radio.rate_mbit_s=60");
-  ASSERT_GE(ratios.mean, 0.92);
-  EXPECT_KNOWN_BUG(29, ratios.min >= 0.95);
+  EXPECT_GE(ratios.mean, 0.97);
+  EXPECT_GE(ratios.min, 0.95);
 }
 
 TEST(LinkJitter, DelaysVideoWithOver100MillisecondsOnEachOfEightSlowHops) {
   const OnTimeRatios ratios = measure_heavy_jitter("radio.rate_mbit_s=2");
-  ASSERT_GE(ratios.mean, 0.6);
+  ASSERT_GE(ratios.mean, 0.9);
   EXPECT_KNOWN_BUG(29, ratios.min >= 0.95);
 }
 

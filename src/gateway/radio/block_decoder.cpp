@@ -49,7 +49,6 @@ void BlockDecoder::add_symbol(MonotonicTime now, const DataFrame& frame, bool ne
   if (!run_in_background_) {
     Shard& shard = shards_.front();
     if (!shard.add_symbol(arrival, frame.payload)) ++shard.counters.rejected_count;
-    report_events(now, shard);
   } else if (queued_symbol_count_ < kMaxBatchSymbolCount) {
     ++queued_symbol_count_;
     Batch& batch = next_batches_[arrival.camera % shards_.size()];
@@ -61,6 +60,7 @@ void BlockDecoder::add_symbol(MonotonicTime now, const DataFrame& frame, bool ne
 }
 
 MonotonicTime BlockDecoder::poll(MonotonicTime now) {
+  if (!run_in_background_) report_events(now, shards_.front());
   const auto get_batch_time = [this] {
     return queued_symbol_count_ > 0 ? batch_start_time_ + kBatchInterval : sweep_time_;
   };
@@ -111,7 +111,13 @@ void BlockDecoder::wait_for_batch() const {
   for (const std::future<void>& task : tasks_) task.wait();
 }
 
+// After a stall, successive blocks complete in one batch. Reported in capture order, none overtakes another.
 void BlockDecoder::report_events(MonotonicTime now, Shard& shard) {
+  std::ranges::stable_sort(shard.events, {}, [](const auto& event) {
+    if (const auto* const frame = std::get_if<EarlyFrame>(&event)) return frame->header.id;
+    const auto* const decoded = std::get_if<BlockAssembler::DecodedBlock>(&event);
+    return decoded ? decoded->block.header.id : BlockId{};
+  });
   for (const auto& event : shard.events) {
     std::visit([&](const auto& value) { listener_.handle_event(now, value); }, event);
   }

@@ -11,7 +11,7 @@ namespace ridgeline {
 
 // Turns the symbols of all cameras into verified frames and blocks. With a NodeContext::run_in_background, it divides
 // the cameras among shards that share no state, and decodes one batch of symbols at a time there, in as many tasks as
-// the batch's size justifies. Without, one shard decodes each symbol at once. The listener runs on the node's thread.
+// the batch's size justifies. Without, one shard decodes each symbol at once. The listener runs in poll().
 class BlockDecoder {
  public:
   class Listener {
