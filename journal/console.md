@@ -159,5 +159,16 @@ kept shedding. The test first injected such a report, and now throttles the radi
 | Overview | 5,680 | 271 | 246 |
 | Load average, 32 cores | 42 | 43 | 224 |
 
-Each column is one run. The aim is missed. In a profile, garbage collection took up to 200 ms, since each poll allocates all lists anew: 35 MB for the relays. The
-remedy is in the API: changes since a cursor, as incidents have, and relays only for the area in view. That would also cut each console's traffic, which slicing does not.
+Each column is one run. Garbage collection took up to 200 ms in a profile, and seemed to be the obstacle. That was the load: traces with each task's own CPU time showed other causes.
+
+| longest task's CPU time, ms, one run each at a load of 50 to 70 | loading | wall | map | at a spot | overview |
+| --- | --- | --- | --- | --- | --- |
+| Before | 111 | 70 | 150 | 140 | 251 |
+| A merge sort in slices, integer ages, sites by camera, and 70 pictures a repaint | 81 | 53 | 153 | 170 | 96 |
+| And decoding a response in slices; `text()` took 150 ms for 35 MB | 74 | 40 | 172 | 75 | 121 |
+| Two runs of the benchmark on a host with nothing else, but with steal time; wall time | 87, 79 | 61, 53 | **210, 154** | 80, 84 | **145, 141** |
+
+Those two runs had one task over 100 ms in each of the two views, against 7 and 3 before. In the traces, the map's is its opening, which scans all sites and lays out the page.
+Reading the body as a stream worked too, but Chromium then reports some complete requests as failed.
+
+Each poll still transfers whole lists. Changes since a cursor, as incidents have, and relays only for the area in view would cut that traffic.
