@@ -22,6 +22,12 @@ The checker excuses a gap while the simulated camera boots, and while it is off 
 A wrong first version ended the wake-up at the first frame of either stream. The substream's keyframe often comes first, and the
 timeline then showed the main stream's remaining second as a gap without a cause.
 
+## From watching to video
+
+The real programs in network namespaces, with three hops, a viewer of `live.ts` at the other gateway, and a hook that starts GStreamer's RTSP server
+after 3 s. In six runs on a loaded host, the hook ran 0.03 to 0.04 s after the request, and the first video arrived after 3.56 to 3.67 s, which is
+0.5 to 0.6 s after the camera's boot. A camera that does not start a session at a keyframe adds up to a GOP. One that has just been switched off stays off for 2 s.
+
 ## Limits
 
 - A still is one keyframe, so intra refresh gives no whole picture.

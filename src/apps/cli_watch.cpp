@@ -138,6 +138,9 @@ class Watcher final : public ViewerClient::Listener {
       std::string_view state = is_live ? "live" : "waiting_for_keyframe";
       if (camera.stall_cause && !is_reduced) state = to_string(*camera.stall_cause);
       if (!gateway) state = "no_gateway";
+      const auto still_time = is_reserve_cause(camera.stall_cause) ? ages.find_still_time(id) : std::nullopt;
+      std::string age_text = age ? fmt::format("picture {:.2f} s old", to_seconds(*age)) : "no picture yet";
+      if (still_time) age_text = fmt::format("archived still {:.0f} s old", to_seconds(now - *still_time));
       const auto reduction_cause = camera.requests_substream ? GapCause::kSlowConnection : camera.stall_cause;
       print_event({{"event", "state"},
                    {"camera", id},
@@ -146,10 +149,10 @@ class Watcher final : public ViewerClient::Listener {
                    {"bitrate_kbit_s", std::lround(bitrate_kbit_s)},
                    {"max_latency_ms", latency_ms},
                    {"picture_age_ms", age ? nlohmann::ordered_json(to_milliseconds(*age)) : nullptr},
+                   {"still_age_ms", still_time ? nlohmann::ordered_json(to_milliseconds(now - *still_time)) : nullptr},
                    {"age_unverified", ages.is_age_unverified(id)}},
                   fmt::format("camera {}: {}{}, {:.0f} kbit/s, {}{}", id, state,
-                              is_reduced ? describe_reduction(reduction_cause) : "", bitrate_kbit_s,
-                              age ? fmt::format("picture {:.2f} s old", to_seconds(*age)) : "no picture yet",
+                              is_reduced ? describe_reduction(reduction_cause) : "", bitrate_kbit_s, age_text,
                               ages.is_age_unverified(id) ? ", age unverified" : ""));
     }
   }

@@ -17,7 +17,7 @@ constexpr Duration kFaultDuration = 1h;
 // Exceeds the timeout of the battery's command.
 constexpr Duration kFirstReadingTimeout = 30s;
 // From the first frame: the exposure settles, and a patrol starts its turn. A still waits longer for a camera that
-// turns or whose dates are uncertain, but not beyond the second value.
+// turns or whose clock is not yet known, but not beyond the second value.
 constexpr Duration kMinSettlingTime = 1s;
 constexpr Duration kMaxSettlingTime = 10s;
 
@@ -178,7 +178,8 @@ bool ReserveController::admit_frame(MonotonicTime now, StreamKind stream, Captur
 
 bool ReserveController::admit_still(MonotonicTime now, CapturedFrame& frame) {
   first_frame_time_ = std::min(first_frame_time_, now);
-  const Duration settling_time = is_turning_ || frame.is_date_estimated ? kMaxSettlingTime : kMinSettlingTime;
+  const Duration settling_time =
+      is_turning_ || frame.is_date_estimated || frame.is_age_unverified ? kMaxSettlingTime : kMinSettlingTime;
   // The result of a running "on" decides whether the camera may be switched off again.
   if (!frame.frame.is_keyframe || now - first_frame_time_ < settling_time || running_operation_ || !is_switched_on_)
     return false;

@@ -99,6 +99,7 @@ class ReserveTest(unittest.TestCase):
             return len(timeline["spans"]) >= 2 and timeline
         timeline = wait_until(read_timeline_with_two_stills, "two stills are saved")
         self.assertEqual({event["state"] for event in read_events()}, {"reserve"})
+        self.assertLess(read_events()[-1]["still_age_ms"], 40_000)
         self.assertEqual([span["end"] for span in timeline["reserve"][:2]],
                          [span["begin"] for span in timeline["spans"][:2]])
 
