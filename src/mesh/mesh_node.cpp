@@ -131,8 +131,12 @@ MonotonicTime MeshNode::update_routes(MonotonicTime now) {
     reprice_time_ = now + kRepriceInterval;
     for (const auto& channel : links_.get_channels()) prices_.update_price(now, *channel, load_.get_price());
     beacon_scheduler_.set_neighbor_count(links_.get_neighbors().size());
-    router_.update_prices(now, routes, prices_, {load_.get_price(), load_.get_cpu_delay(), forwarder_.get_shortage()},
-                          beacon_scheduler_.get_periodic_interval());
+    const auto virtual_level = static_cast<float>(to_seconds(virtual_delay_) / to_seconds(kDelayPerShortageLevel));
+    const ShortageLevels shortage = forwarder_.get_shortage();
+    router_.update_prices(
+        now, routes, prices_,
+        {load_.get_price(), load_.get_cpu_delay(), {shortage.live + virtual_level, shortage.backfill + virtual_level}},
+        beacon_scheduler_.get_periodic_interval());
     beacon_scheduler_.announce_changes(now, routes);
   }
   return load_.get_price() > kNegligiblePrice ? now + kRescoreInterval : kNever;
@@ -181,7 +185,7 @@ MonotonicTime MeshNode::send_batch(MonotonicTime now) {
 }
 
 Duration MeshNode::get_queue_delay(MonotonicTime now) const {
-  return std::max(0us, socket_delay_ - kMaxWakeupDelay) + forwarder_.get_queue_delay(now);
+  return std::max(0us, socket_delay_ - kMaxWakeupDelay) + forwarder_.get_queue_delay(now) + virtual_delay_;
 }
 
 Duration MeshNode::get_route_cpu_delay() const {

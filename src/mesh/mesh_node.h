@@ -37,6 +37,8 @@ class MeshNode : public Node, private LinkLayer::Listener {
   [[nodiscard]] Duration get_price() const { return load_.get_price(); }
 
   void set_battery_price(double price) { prices_.set_battery_price(price); }
+  // It counts as a standing queue of this node; see AirtimeBudget.
+  void set_virtual_delay(Duration delay) { virtual_delay_ = delay; }
 
   // For gateways; see CameraReceiver.
   void retract_gateway(GatewayId gateway);
@@ -68,6 +70,7 @@ class MeshNode : public Node, private LinkLayer::Listener {
   decltype(MeshConfig::answer_management_request) management_handler_;
   MeshExtension* extension_;
   bool is_draining_ = false;
+  Duration virtual_delay_{};
   Random random_;
   LinkLayer links_;
   RoutingTable routing_table_;

@@ -1,6 +1,7 @@
 #include "mesh/relay.h"
 
 #include "mesh/mesh_node.h"
+#include "power/airtime_budget.h"
 #include "power/battery_price.h"
 #include "wire/telemetry.h"
 
@@ -37,7 +38,9 @@ class Relay final : public MeshNode {
     }
     if (now >= battery_price_time_) {
       battery_price_time_ = now + kBatteryPriceInterval;
-      set_battery_price(compute_battery_price(get_node_info_().battery));
+      const std::optional<BatteryInfo> battery = get_node_info_().battery;
+      set_battery_price(compute_battery_price(battery));
+      set_virtual_delay(airtime_budget_.update_delay(now, sum_busy_times(), battery));
     }
     const MonotonicTime deadline = MeshNode::poll(now);
     peak_price_ = std::max(peak_price_, get_price());
@@ -100,6 +103,7 @@ class Relay final : public MeshNode {
   Random random_;
   MonotonicTime telemetry_time_;
   MonotonicTime battery_price_time_ = kDistantPast;
+  AirtimeBudget airtime_budget_;
   Report last_report_;
   Duration peak_price_{};
 };

@@ -7,6 +7,9 @@
 
 namespace ridgeline {
 
+// A forecast may cost video only below this charge. In the first night after a start, it knows no sunshine.
+inline constexpr int kMaxSavingPercent = 50;
+
 // Forecasts when a battery runs out if every day is like the last 24 hours. A whole day cancels the sun's cycle, and
 // the charge alone shows the load, the weather and the battery's real capacity. See journal/power.md.
 class BatteryForecast {

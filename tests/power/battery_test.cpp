@@ -3,6 +3,7 @@
 #include <cmath>
 #include <future>
 
+#include "power/airtime_budget.h"
 #include "power/battery_forecast.h"
 #include "power/battery_price.h"
 #include "power/charge_reader.h"
@@ -51,6 +52,22 @@ TEST(BatteryForecastTest, IsAtMostADayShortAtEveryHourOfASmokyDay) {
 TEST(BatteryForecastTest, SeesThatTheChargeWillNotLastTheNight) {
   // The day ends 1% lower, but the night takes 24%.
   EXPECT_NEAR(forecast_hours(24.4, -2, 1.9, 24).value(), 11.6, 2);
+}
+
+TEST(AirtimeBudgetTest, QueueStandsOnlyWhileAWeakRelayExceedsItsBudget) {
+  AirtimeBudget budget;
+  MonotonicTime now{1h};
+  Duration busy_time{};
+  const auto run_radio = [&](int busy_percent, std::optional<BatteryInfo> battery) {
+    Duration delay{};
+    for (int step = 0; step < 200; ++step)
+      delay = budget.update_delay(now += 100ms, busy_time += busy_percent * 1ms, battery);
+    return delay;
+  };
+  EXPECT_EQ(run_radio(200, std::nullopt), 0s);
+  EXPECT_EQ(run_radio(100, BatteryInfo{80, 10 * 60}), 0s);
+  EXPECT_EQ(run_radio(40, BatteryInfo{20, 10 * 60}), 1s);
+  EXPECT_EQ(run_radio(20, BatteryInfo{20, 10 * 60}), 0s);
 }
 
 TEST(BatteryPriceTest, IsZeroWithoutAForecastAndRisesAsItWorsens) {

@@ -64,5 +64,19 @@ TEST(SimulatedBatteriesTest, RoutesSpareTheRelaysThatWouldRunOut) {
   EXPECT_GT(run.get_figure("/viewable_ratio"), 0.99);
 }
 
+TEST(SimulatedBatteriesTest, RelaysWithoutAnAlternativeShedMainStreamsToLast) {
+  const ScenarioRun run(R"(
+duration_s = 42
+topology = {layout = "chain", hop_count = 3, camera_count = 8}
+radio.rate_mbit_s = 8
+video.bitrate_kbit_s = 400
+viewers = {count = 1, cameras_per_viewer = 1, switch_interval_s = 1000}
+power = {solar_wh_per_day = 110, time_scale = 7200, wakeup_mj = 0, transmit_w = 5.3}
+)");
+  EXPECT_EQ(run.get_figure("/empty_battery_count"), 0);
+  EXPECT_GT(run.get_figure("/live_ratio_p1"), 0.99);
+  EXPECT_GT(run.get_figure("/watched_viewable_ratio"), run.get_figure("/viewable_ratio"));
+}
+
 }  // namespace
 }  // namespace ridgeline
