@@ -33,5 +33,4 @@ after 3 s. In six runs on a loaded host, the hook ran 0.03 to 0.04 s after the r
 - A still is one keyframe, so intra refresh gives no whole picture.
 - A hook that exits with 0 but does not cut the power is not noticed.
 - If the node is killed and does not start again, the camera stays off. SIGTERM switches it on.
-- The forecast's history is in memory, so for an hour after a restart only `reserve.percent` starts the mode.
 - Periods are kept for 60 days, whatever the retention, and only those that a gateway saw before they ended.

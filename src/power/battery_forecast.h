@@ -14,15 +14,17 @@ inline constexpr int kMaxSavingPercent = 50;
 // the charge alone shows the load, the weather and the battery's real capacity. See journal/power.md.
 class BatteryForecast {
  public:
-  // `time` never decreases, and has any origin. `charge_ratio` is from 0 to 1.
-  BatteryInfo add_reading(Duration time, double charge_ratio);
-
- private:
   struct Reading {
     double hour = 0;
     double charge_ratio = 0;
   };
 
+  // `time` never decreases, and has any origin. `charge_ratio` is from 0 to 1.
+  BatteryInfo add_reading(Duration time, double charge_ratio);
+  // Oldest first, and five an hour.
+  [[nodiscard]] const std::deque<Reading>& get_history() const { return history_; }
+
+ private:
   [[nodiscard]] double compute_hours_left(const Reading& current) const;
 
   std::deque<Reading> history_;

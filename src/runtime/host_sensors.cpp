@@ -6,7 +6,10 @@
 #include <fstream>
 #include <utility>
 
+#include "core/error.h"
 #include "power/charge_reader.h"
+#include "power/forecast_file.h"
+#include "runtime/text_file.h"
 
 namespace ridgeline {
 namespace {
@@ -20,6 +23,9 @@ constexpr std::chrono::minutes kMaxBatteryAge{10};
 constexpr std::chrono::seconds kMaxRecentBatteryAge{35};
 
 Duration read_uptime() { return std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch()); }
+UtcTime read_utc() {
+  return UtcTime{std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch())};
+}
 
 // Empty if the attribute is absent or its driver fails.
 template <typename Value>
@@ -50,10 +56,12 @@ SensorReading read_sensors(const fs::path& class_directory) {
   return reading;
 }
 
-SensorMonitor::SensorMonitor(fs::path battery_path, Logger log_message)
+SensorMonitor::SensorMonitor(fs::path battery_path, Logger log_message, fs::path history_path)
     : battery_path_(std::move(battery_path)),
+      history_path_(std::move(history_path)),
       log_message_(std::move(log_message)),
       thread_([this](const std::stop_token& stop_token) {
+        load_history();
         std::mutex mutex;
         std::unique_lock lock(mutex);
         while (!stop_token.stop_requested()) {
@@ -61,6 +69,21 @@ SensorMonitor::SensorMonitor(fs::path battery_path, Logger log_message)
           std::condition_variable_any().wait_for(lock, stop_token, kReadingInterval, [] { return false; });
         }
       }) {}
+
+void SensorMonitor::load_history() try {
+  if (std::error_code absent_file; fs::exists(history_path_, absent_file))
+    forecast_ = parse_forecast(read_text_file(history_path_), read_uptime(), read_utc());
+} catch (const ConfigError& error) {
+  log_message_(std::string("the battery's forecast starts anew: ") + error.what());
+}
+
+void SensorMonitor::store_history(Duration time) try {
+  const double hour = forecast_.get_history().back().hour;
+  if (history_path_.empty() || std::exchange(stored_hour_, hour) == hour) return;
+  write_text_file(history_path_, format_forecast(forecast_, time, read_utc()));
+} catch (const std::system_error& error) {
+  log_message_(std::string("cannot store the battery's readings: ") + error.what());
+}
 
 void SensorMonitor::update_readings() {
   const SensorReading reading = read_sensors();
@@ -79,6 +102,7 @@ void SensorMonitor::update_readings() {
   }
   const Duration time = read_uptime();
   const auto battery = charge_ratio ? std::optional(forecast_.add_reading(time, *charge_ratio)) : std::nullopt;
+  if (battery) store_history(time);
   const std::scoped_lock lock(mutex_);
   temperature_c_ = reading.temperature_c;
   if (battery) battery_time_ = time;

@@ -26,7 +26,8 @@ class SensorMonitor {
 
   // If `battery_path` exists, it replaces the kernel's batteries; see read_charge_ratio(). It is no key of node.toml,
   // because a gateway that could name a command would not need a signed release. `log_message` must be thread-safe.
-  SensorMonitor(std::filesystem::path battery_path, Logger log_message);
+  // The forecast's readings outlast a restart at `history_path`, unless that is empty.
+  SensorMonitor(std::filesystem::path battery_path, Logger log_message, std::filesystem::path history_path = {});
 
   // Replaces the battery and the temperature of `info`.
   [[nodiscard]] NodeInfo add_readings(NodeInfo info) const;
@@ -35,11 +36,16 @@ class SensorMonitor {
 
  private:
   void update_readings();
+  void load_history();
+  void store_history(Duration time);
 
   std::filesystem::path battery_path_;
+  std::filesystem::path history_path_;
   Logger log_message_;
   std::string last_error_;
   BatteryForecast forecast_;
+  // Of the newest reading that was to be stored.
+  std::optional<double> stored_hour_;
   // Guards the two readings and their time.
   mutable std::mutex mutex_;
   Duration battery_time_{};

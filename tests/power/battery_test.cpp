@@ -7,6 +7,7 @@
 #include "power/battery_forecast.h"
 #include "power/battery_price.h"
 #include "power/charge_reader.h"
+#include "power/forecast_file.h"
 #include "runtime/host_sensors.h"
 #include "runtime/text_file.h"
 #include "support/temporary_directory.h"
@@ -122,6 +123,25 @@ TEST_F(ChargeReaderTest, TheMonitorReportsTheFilesCharge) {
   for (int attempt = 0; attempt < 6000 && !monitor.add_readings({}).battery; ++attempt)
     std::this_thread::sleep_for(10ms);
   EXPECT_EQ(monitor.add_readings({}).battery, BatteryInfo{37});
+}
+
+TEST_F(ChargeReaderTest, TheMonitorContinuesAStoredForecast) {
+  read_text("37");
+  BatteryForecast forecast;
+  for (int hour = 0; hour < 5; ++hour) forecast.add_reading(hour * 1h, 0.47 - 0.02 * hour);
+  const UtcTime utc{std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch())};
+  const std::string text = format_forecast(forecast, 5h, utc);
+  const fs::path history_path = path_.string() + "-history";
+  write_text_file(history_path, text);
+  const SensorMonitor monitor(
+      path_, [](std::string_view message) { ADD_FAILURE() << message; }, history_path);
+  for (int attempt = 0; attempt < 6000 && !monitor.find_recent_battery(); ++attempt) std::this_thread::sleep_for(10ms);
+  EXPECT_NEAR(monitor.find_recent_battery().value().minutes_left.value(), 18.5 * 60, 30);
+
+  EXPECT_EQ(parse_forecast(read_text_file(history_path), 0s, utc + 1h).get_history().size(), 6);
+  EXPECT_TRUE(parse_forecast(text, 0s, utc - 2h).get_history().empty());
+  for (const std::string& damaged : {text.substr(1), text.substr(0, text.size() - 4), text + "x\n"})
+    EXPECT_TRUE(parse_forecast(damaged, 0s, utc).get_history().empty());
 }
 
 TEST_F(ChargeReaderTest, TheMonitorLogsADanglingLink) {

@@ -109,7 +109,9 @@ NodeProcess::NodeProcess(std::filesystem::path config_path, const NodeConfigText
   store_key_ids(config_.mesh.get_keys());
   const std::filesystem::path battery_path = config_path_.parent_path() / "battery";
   if (testbed_slot && !std::filesystem::exists(battery_path)) return;
-  sensors_.emplace(battery_path, [this](std::string_view message) { log_message(message); });
+  sensors_.emplace(
+      battery_path, [this](std::string_view message) { log_message(message); },
+      config_.data_directory.empty() ? std::filesystem::path() : config_.data_directory / "battery-history");
 }
 
 void NodeProcess::start_agent(const NodeConfigText& installed_text) {

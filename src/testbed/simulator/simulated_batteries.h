@@ -30,7 +30,7 @@ class SimulatedBatteries {
     double transmit_s = 0;
     std::uint64_t poll_count = 0;
     double min_charge_ratio = 1;
-    // What the node's SensorMonitor would hold. A boot resets both.
+    // What the node's SensorMonitor would hold without a data directory. A boot resets both.
     BatteryForecast forecast;
     std::optional<BatteryInfo> info;
     // A camera node's, from its first boot on.
