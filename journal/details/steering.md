@@ -45,3 +45,5 @@ After rejected logins it waits up to 31 minutes, so that the camera does not loc
   position feedback. At a limit of the camera's own, move the other way;
 - if the node has no position from the second before the picture. A camera has such pictures if it takes over 0.75 s to
   answer, or over 0.5 s and serves one request at a time;
+
+- If no pan has been reported after a preset's recall, the node pans briefly, once, to test the sensor.

@@ -70,3 +70,8 @@ MPEG-TS and MP4 outputs change headers, never pictures, so that a running decode
   displaced end is CRLF, the header of a packet, or the bytes that the same camera writes behind intact packets.
 - Intra refresh is saved and exported, but browsers cannot start to show it, and after a gap decoders other than FFmpeg's
   may show artifacts for one refresh period. With B-frames, FFmpeg's does too. H.265 intra refresh has no keyframes.
+
+The archive keeps the camera's slices, except that an H.265 CRA picture after damage becomes a BLA picture. After a gap,
+MPEG-TS and MP4 outputs omit an open GOP's leading pictures and rewrite headers, so that a running decoder can continue.
+
+- Some players, unlike FFmpeg, VLC and Chromium, cannot follow a change of resolution inside an H.264 MP4 file.
