@@ -67,7 +67,7 @@ void GatewaySelector::count_message(MonotonicTime now, NodeId gateway, const Mes
   if (message.body.size() >= kLargeBodyBytes && now - link->last_input_time >= kResponseTimeout) record_slow_line(now);
   if (!message.header.empty()) link->message_time = now;
   link->last_input_time = now;
-  link->ack_sender.count_message(message);
+  link->ack_sender.count_message(now, message);
   if (link == active_) last_active_input_time_ = now;
 }
 

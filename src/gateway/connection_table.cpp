@@ -81,7 +81,7 @@ bool ConnectionTable::dispatch_message(MonotonicTime now, Connection& connection
   const NodeId node = connection.subscriber.get_node();
   if (connection.subscriber.is_peer()) {
     services_.monitor.record_input(now, node);
-    connection.ack_sender.count_message(message);
+    connection.ack_sender.count_message(now, message);
   }
   const auto handle = [&](const auto& content) {
     if constexpr (requires { this->handle_content(now, connection, content); }) {

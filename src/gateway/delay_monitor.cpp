@@ -18,6 +18,11 @@ constexpr Duration kSlowDelay = 300ms;
 constexpr Duration kSlowLostTime = 400ms;
 constexpr Duration kSlowMemory = 1s;
 constexpr Duration kLogInterval = 1min;
+// When all gateways are delayed, as by their viewers' network, moves only add load.
+constexpr int kMinDelayFactor = 3;
+constexpr int kMeanPollCount = 20;
+// Longer than one of TCP's retransmission timeouts adds beyond kSlowDelay.
+constexpr Duration kMinExcessDuration = 200ms;
 // A move shows in the queues after the first. With the second, the work that a gateway takes back doubles in 4 s.
 constexpr Duration kReliefInterval = 600ms;
 constexpr Duration kRecoveryInterval = 2s;
@@ -46,7 +51,8 @@ Duration find_shared_delay(const std::vector<Connection>& connections, double Co
 
 }  // namespace
 
-void DelayMonitor::poll(MonotonicTime now, MonotonicTime due_time, const std::vector<Connection>& connections) {
+void DelayMonitor::poll(MonotonicTime now, MonotonicTime due_time, const std::vector<Connection>& connections,
+                        Duration typical_delay) {
   const Duration lateness = due_time == kDistantPast ? 0us : std::max(now - due_time - kTimerSlack, 0us);
   total_lost_time_ += lateness;
   lost_seconds_.add_value(now, to_seconds(lateness));
@@ -63,8 +69,9 @@ void DelayMonitor::poll(MonotonicTime now, MonotonicTime due_time, const std::ve
   const Duration shared_delay =
       std::max(find_shared_delay(sorted, &Connection::offered_bytes, kMajorityShare, /*min_count=*/2, is_fast),
                find_shared_delay(sorted, &Connection::offered_bytes, kMinorityShare, /*min_count=*/2, is_fast_peer));
+  mean_delay_ += (shared_delay - mean_delay_) / kMeanPollCount;
   update_slowness(now, shared_delay);
-  if (can_be_relieved_) update_relief_level(now, shared_delay);
+  if (can_be_relieved_) update_relief_level(now, shared_delay, typical_delay);
 }
 
 void DelayMonitor::update_slowness(MonotonicTime now, Duration shared_delay) {
@@ -78,16 +85,19 @@ void DelayMonitor::update_slowness(MonotonicTime now, Duration shared_delay) {
                            to_milliseconds(shared_delay), to_milliseconds(lost_time_)));
 }
 
-void DelayMonitor::update_relief_level(MonotonicTime now, Duration shared_delay) {
+void DelayMonitor::update_relief_level(MonotonicTime now, Duration shared_delay, Duration typical_delay) {
+  const bool is_excessive = shared_delay >= std::max(kSlowDelay, kMinDelayFactor * typical_delay);
+  excess_start_time_ = is_excessive ? std::min(excess_start_time_, now) : kNever;
+  const bool is_overloaded = excess_start_time_ <= now - kMinExcessDuration;
   double level = own_delay_.relief_level;
   if (lost_time_ >= kSlowLostTime)
     level = std::max(level, kStallLevel * (1 + std::log2(to_seconds(lost_time_) / to_seconds(kSlowLostTime))));
   // A queue that still grows after one step needs a larger one.
-  if (shared_delay >= kSlowDelay && now - step_time_ >= kReliefInterval)
+  if (is_overloaded && now - step_time_ >= kReliefInterval)
     level += 1 + 2 * std::log2(to_seconds(shared_delay) / to_seconds(kSlowDelay));
-  if (!own_delay_.is_slow && !hold_down_.is_waiting(now) && now - step_time_ >= kRecoveryInterval)
+  if ((is_overloaded || lost_time_ >= kSlowLostTime) && !hold_down_.is_waiting(now)) hold_down_.record_failure(now);
+  if (!hold_down_.is_waiting(now) && now - step_time_ >= kRecoveryInterval)
     level = std::min(level - 1, kStallLevel - 1);
-  if (slow_time_ == now && !hold_down_.is_waiting(now)) hold_down_.record_failure(now);
   const auto new_level = static_cast<std::uint8_t>(std::clamp(level, 0.0, kMaxLevel));
   if (std::exchange(own_delay_.relief_level, new_level) != new_level) step_time_ = now;
 }

@@ -29,8 +29,10 @@ class DelayMonitor {
   DelayMonitor(const NodeContext& context, bool can_be_relieved)
       : log_warning_(context.log_warning), can_be_relieved_(can_be_relieved) {}
 
-  // Call at a fixed interval. `due_time` is when this call should have happened.
-  void poll(MonotonicTime now, MonotonicTime due_time, const std::vector<Connection>& connections);
+  // Call at a fixed interval. `due_time` is when this call should have happened. `typical_delay` is the median
+  // get_mean_delay() of the gateways that could take over this one's work.
+  void poll(MonotonicTime now, MonotonicTime due_time, const std::vector<Connection>& connections,
+            Duration typical_delay);
 
   // The part of `delay` that the host's lost time does not explain.
   [[nodiscard]] Duration discount_lost_time(Duration delay) const { return std::max(delay - lost_time_, 0us); }
@@ -39,12 +41,14 @@ class DelayMonitor {
   [[nodiscard]] Duration get_subscriber_link_delay() const {
     return discount_lost_time(std::max(viewer_delay_, peer_delay_));
   }
+  // The delay that this gateway's connections share, over about a second.
+  [[nodiscard]] Duration get_mean_delay() const { return mean_delay_; }
   [[nodiscard]] OwnDelay get_own_delay() const { return own_delay_; }
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
   void update_slowness(MonotonicTime now, Duration shared_delay);
-  void update_relief_level(MonotonicTime now, Duration shared_delay);
+  void update_relief_level(MonotonicTime now, Duration shared_delay, Duration typical_delay);
 
   std::function<void(std::string_view)> log_warning_;
   bool can_be_relieved_;
@@ -53,6 +57,9 @@ class DelayMonitor {
   Duration lost_time_{};
   Duration viewer_delay_{};
   Duration peer_delay_{};
+  Duration mean_delay_{};
+  // Since when the shared delay has been far above the typical one.
+  MonotonicTime excess_start_time_ = kNever;
   OwnDelay own_delay_;
   // When this gateway was last slow, and when its relief level last changed.
   MonotonicTime slow_time_ = kDistantPast;

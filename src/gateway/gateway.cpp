@@ -94,8 +94,9 @@ class Gateway::Implementation final : private PeerRouter::Listener,
       connections.expire_connections(now);
     }
     if (now >= next_peer_tick_time_) {
-      delays.poll(now, std::exchange(next_peer_tick_time_, now + PeerMonitor::kInterval), connections.list_delays(now));
-      monitor.set_own_delay(delays.get_own_delay());
+      delays.poll(now, std::exchange(next_peer_tick_time_, now + PeerMonitor::kInterval), connections.list_delays(now),
+                  monitor.find_typical_delay());
+      monitor.set_own_delay(delays.get_own_delay(), delays.get_mean_delay());
       connections.send_peer_heartbeats(now, /*is_urgent=*/monitor.take_urgent_change());
       router.send_probes(now);
       const std::vector<ArchiveHealth> archives = archive->get_health(now);

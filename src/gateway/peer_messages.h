@@ -117,6 +117,8 @@ struct GatewayHealth {
   // How long the receiver's latest heartbeat was queued on its way to the sender.
   Duration queue_delay{};
   OwnDelay own_delay;
+  // As DelayMonitor::get_mean_delay().
+  Duration mean_delay{};
 };
 
 struct PeerHeartbeat {

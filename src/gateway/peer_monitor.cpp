@@ -80,7 +80,8 @@ void PeerMonitor::record_heartbeat(MonotonicTime now, GatewayId gateway, const G
   for (const GatewayId suspect : health.suspects) monitor_peer(now, suspect);
 }
 
-void PeerMonitor::set_own_delay(OwnDelay delay) {
+void PeerMonitor::set_own_delay(OwnDelay delay, Duration mean_delay) {
+  mean_delay_ = mean_delay;
   if (std::exchange(own_delay_, delay) == delay) return;
   has_urgent_change_ = true;
   update_viewer_gateways();
@@ -254,7 +255,8 @@ GatewayHealth PeerMonitor::make_health(MonotonicTime now, GatewayId receiver) co
           .suspects = is_reliable ? suspects_ : std::vector<GatewayId>(),
           .lost_peers = lost_peers_,
           .queue_delay = peers_[receiver].inbound_path.get_queue_delay(now),
-          .own_delay = own_delay_};
+          .own_delay = own_delay_,
+          .mean_delay = mean_delay_};
 }
 
 std::optional<GatewayId> PeerMonitor::find_distributor(CameraId camera, std::optional<GatewayId> source) const {
@@ -279,13 +281,22 @@ std::optional<GatewayId> PeerMonitor::find_distributor(CameraId camera, std::opt
   return choose_distributor(self_, position_, camera, source_position, gateways);
 }
 
-std::optional<GatewayId> PeerMonitor::find_substitute(CameraId camera, std::optional<GatewayId> source,
-                                                      bool is_popular) const {
-  const std::uint64_t hash = mix_seed(self_, camera);
+Duration PeerMonitor::find_typical_delay() const {
+  std::vector<Duration> delays;
+  for (const ViewerGateway& gateway : viewer_gateways_) {
+    if (gateway.id != self_) delays.push_back(peers_[gateway.id].health.mean_delay);
+  }
+  std::ranges::sort(delays);
+  return delays.empty() ? Duration::zero() : delays[(delays.size() - 1) / 2];
+}
+
+std::optional<GatewayId> PeerMonitor::find_substitute(std::uint64_t key) const {
+  const std::uint64_t hash = mix_seed(key, self_);
   if (Random(hash).draw_unit() < work_share_) return std::nullopt;
-  const auto distributor = find_distributor(is_popular ? static_cast<CameraId>(hash) : camera, source);
-  if (!distributor || !is_same_site(peers_[*distributor].health.position, position_)) return std::nullopt;
-  return distributor;
+  // The rank for an arbitrary camera follows the work shares.
+  const std::optional<GatewayId> substitute = find_distributor(static_cast<CameraId>(hash), self_);
+  if (!substitute || !is_same_site(peers_[*substitute].health.position, position_)) return std::nullopt;
+  return substitute;
 }
 
 bool PeerMonitor::needs_frequent_heartbeats(GatewayId gateway) const {

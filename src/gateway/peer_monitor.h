@@ -40,8 +40,8 @@ class PeerMonitor {
   // It is isolated too while its wired link cannot carry its cameras.
   void set_uplink_too_slow(bool is_too_slow) { is_uplink_too_slow_ = is_too_slow; }
   void set_peer_count_without_quorum(int count) { peer_count_without_quorum_ = count; }
-  // As in GatewayHealth. The peers are told at once.
-  void set_own_delay(OwnDelay delay);
+  // As in GatewayHealth. The peers are told at once of a change of `delay`.
+  void set_own_delay(OwnDelay delay, Duration mean_delay);
   // Monitors `gateway` until the calls have stopped for a few kInterval.
   void monitor_peer(MonotonicTime now, GatewayId gateway);
 
@@ -68,10 +68,11 @@ class PeerMonitor {
   [[nodiscard]] const GatewayHealth& get_health(GatewayId peer) const { return peers_[peer].health; }
   // See choose_distributor(). `source` is the gateway that decodes `camera`, which may be this one.
   [[nodiscard]] std::optional<GatewayId> find_distributor(CameraId camera, std::optional<GatewayId> source) const;
-  // Where a slow viewer gateway sends the viewers of `camera`: the gateway of its site that has the video anyway.
-  // Most have that of a camera that `is_popular`, so each slow gateway then chooses another.
-  [[nodiscard]] std::optional<GatewayId> find_substitute(CameraId camera, std::optional<GatewayId> source,
-                                                         bool is_popular) const;
+  // The median `mean_delay` of the other viewer gateways, or zero.
+  [[nodiscard]] Duration find_typical_delay() const;
+  [[nodiscard]] bool is_relieved() const { return work_share_ < 1; }
+  // The gateway of this site to which a slow viewer gateway sends the subscriptions with this `key`, if it does.
+  [[nodiscard]] std::optional<GatewayId> find_substitute(std::uint64_t key) const;
   // Whether `gateway` is a peer that is unreachable or has lost its radio.
   [[nodiscard]] bool has_failed(GatewayId gateway) const;
   // The peers with a working radio that have been heard in the last seconds, however badly the link works.
@@ -137,6 +138,7 @@ class PeerMonitor {
   // Those that are connected and have no radio, which may include this one.
   std::vector<ViewerGateway> viewer_gateways_;
   OwnDelay own_delay_;
+  Duration mean_delay_{};
   // As in ViewerGateway.
   double work_share_ = 1;
   std::uint64_t unreachable_count_ = 0;

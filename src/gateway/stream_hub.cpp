@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/random.h"
+
 namespace ridgeline {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr Duration kSuggestionInterval = 1s;
 // A block goes around a viewer gateway that would delay its saving by more. The queue toward that gateway is also the
 // longest on a busy uplink, where the detour doubles the load, so this is generous.
 constexpr Duration kMaxCarrierDelay = 1s;
+// A viewer's cameras move together, since many thin connections cost more packets and timeouts. A larger wall is
+// divided.
+constexpr std::size_t kMaxMovedCameraCount = 32;
 
 const SubscriptionOptions& get_options(const Subscriber& subscriber, CameraId camera) {
   return subscriber.get_subscriptions().at(camera).options;
@@ -76,6 +81,7 @@ void StreamHub::subscribe(MonotonicTime now, Subscriber& subscriber, const Subsc
   if (!subscriber.is_peer()) {
     if (camera.location) subscriber.send_location(request.camera, *camera.location);
     notify_viewers(now, request.camera, camera);
+    if (monitor_.is_relieved()) suggest_substitute(request.camera, subscriber);
   }
   // A gateway that takes over a camera or its viewers must not fetch again what they have had from the source.
   const bool is_takeover = monitor_.has_radio()
@@ -328,12 +334,17 @@ void StreamHub::set_incident_cameras(MonotonicTime now, std::set<CameraId> camer
 }
 
 std::optional<GatewayId> StreamHub::choose_location(MonotonicTime now, CameraId camera) const {
+  if (!monitor_.has_radio()) return std::nullopt;
   const std::optional<GatewayId> source = directory_.get_record(camera).find_gateway();
-  if (!monitor_.has_radio())
-    return monitor_.find_substitute(camera, source, /*is_popular=*/cameras_.at(camera).subscribers.size() >= 2);
   if (const auto distributor = monitor_.find_distributor(camera, source)) return distributor;
   const auto server = source == self_ ? offload_.find_ready_server(now, camera) : directory_.find_remote_server(camera);
   return server ? server : source;
+}
+
+void StreamHub::suggest_substitute(CameraId camera, Subscriber& viewer) const {
+  const std::size_t part = camera % (1 + viewer.get_peak_subscription_count() / kMaxMovedCameraCount);
+  if (const auto gateway = monitor_.find_substitute(mix_seed(viewer.get_node().index, part)))
+    viewer.suggest_location(camera, *gateway);
 }
 
 void StreamHub::update_offload(MonotonicTime now, Duration queue_delay, double link_rate) {
@@ -427,6 +438,10 @@ void StreamHub::poll(MonotonicTime now) {
     router_.send_requests(*camera.upstream, camera.buffers, kLiveDeadline);
     router_.monitor_peers(now, *camera.upstream);
     notify_viewers(now, id, camera, suggestion);
+    if (!monitor_.is_relieved()) continue;
+    for (Subscriber* subscriber : camera.subscribers) {
+      if (!subscriber->is_peer()) suggest_substitute(id, *subscriber);
+    }
   }
   std::erase_if(cameras_, [](const auto& entry) {
     const PerStream<StreamBuffer>& buffers = entry.second.buffers;

@@ -97,6 +97,8 @@ class StreamHub final : public Directory::Listener {
   static void replay_stream(MonotonicTime now, Subscriber& subscriber, const StreamBuffer& buffer, Duration lookback);
   // Where the viewers of `camera` should subscribe. Empty if they should stay.
   [[nodiscard]] std::optional<GatewayId> choose_location(MonotonicTime now, CameraId camera) const;
+  // For a viewer gateway that is relieved of some of its work.
+  void suggest_substitute(CameraId camera, Subscriber& viewer) const;
   // `suggestion` is where viewers should look for a camera that may have moved to an unreachable peer.
   void notify_viewers(MonotonicTime now, CameraId id, Camera& camera, std::optional<GatewayId> suggestion = {});
   [[nodiscard]] std::optional<GatewayId> take_suggestion(MonotonicTime now);

@@ -85,6 +85,7 @@ void Subscriber::set_subscription(const SubscribeStreams& request, Kind kind) {
   }
   subscription.options = request.options;
   subscription.kind = kind;
+  peak_subscription_count_ = std::max(peak_subscription_count_, subscriptions_.size());
 }
 
 void Subscriber::exclude_past_blocks(CameraId camera) {
@@ -200,6 +201,10 @@ void Subscriber::offer_location(MonotonicTime now, CameraId camera, GatewayId ga
 void Subscriber::send_location(CameraId camera, GatewayId gateway) {
   const Subscription& subscription = subscriptions_.at(camera);
   if (subscription.kind == Kind::kStreams) send(CameraLocation{camera, subscription.id, gateway});
+}
+
+void Subscriber::suggest_location(CameraId camera, GatewayId gateway) {
+  if (std::exchange(subscriptions_.at(camera).suggested_location, gateway) != gateway) send_location(camera, gateway);
 }
 
 void Subscriber::send_stream_start(SubscriptionId subscription, const LiveBlock& live) {

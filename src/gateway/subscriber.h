@@ -57,6 +57,7 @@ class Subscriber {
     std::vector<BlockId> sent_blocks;
     // What the subscriber has been told.
     std::optional<GapCause> stall_cause;
+    std::optional<GatewayId> suggested_location;
     // Early frames of the main stream show until then that it is not stalled.
     MonotonicTime frame_timeout_time = kDistantPast;
     // When the last block of the substream was queued.
@@ -91,6 +92,8 @@ class Subscriber {
   // Behind the queued video, so that all viewers leave at the same block.
   void offer_location(MonotonicTime now, CameraId camera, GatewayId gateway);
   void send_location(CameraId camera, GatewayId gateway);
+  // The same, unless it is the last suggestion.
+  void suggest_location(CameraId camera, GatewayId gateway);
   // Sends what the window allows, and drops the blocks that have waited too long.
   void flush(MonotonicTime now);
   // Call before each heartbeat to a viewer.
@@ -108,6 +111,7 @@ class Subscriber {
     return is_peer() && subscriptions_.at(camera).kind != Kind::kRelayedPeer;
   }
   [[nodiscard]] const std::map<CameraId, Subscription>& get_subscriptions() const { return subscriptions_; }
+  [[nodiscard]] std::size_t get_peak_subscription_count() const { return peak_subscription_count_; }
   [[nodiscard]] MonotonicTime get_last_heartbeat_time() const { return last_heartbeat_time_; }
   // How many unacked bytes the connection may have.
   [[nodiscard]] std::uint64_t get_window_bytes() const;
@@ -170,6 +174,7 @@ class Subscriber {
   Duration first_round_trip_time_{};
   MonotonicTime last_heartbeat_time_;
   std::map<CameraId, Subscription> subscriptions_;
+  std::size_t peak_subscription_count_ = 0;
   // A keyframe that starts a subscription is its first picture, so it overtakes the other cameras' blocks.
   std::deque<QueueEntry> first_picture_queue_;
   std::deque<QueueEntry> queue_;

@@ -13,7 +13,7 @@
 namespace ridgeline {
 
 inline constexpr std::uint8_t kViewerProtocolVersion = 1;
-// A subscriber acks at the latest after this many body bytes.
+// A subscriber acks after this many body bytes, or on a fast connection after 25 ms of them.
 inline constexpr std::size_t kAckIntervalBytes = std::size_t{64} << 10;
 // Per connection. Further archive requests are answered with kUnavailable.
 inline constexpr std::size_t kMaxOpenRequestCount = 16;

@@ -11,7 +11,7 @@ class DelayMonitorTest : public ::testing::Test {
   void run_for(Duration duration, const std::vector<DelayMonitor::Connection>& connections, Duration lateness = {}) {
     for (const MonotonicTime end_time = now + duration; now < end_time;) {
       now += 50ms + lateness;
-      monitor.poll(now, now - lateness, connections);
+      monitor.poll(now, now - lateness, connections, typical_delay);
     }
   }
 
@@ -20,6 +20,7 @@ class DelayMonitorTest : public ::testing::Test {
   }
 
   MonotonicTime now{1h};
+  Duration typical_delay{};
   DelayMonitor monitor{{}, /*can_be_relieved=*/true};
 };
 
@@ -43,11 +44,20 @@ TEST_F(DelayMonitorTest, StarvedFlowCountsByWhatItIsOfferedUnlessItsPeerIsSlow) 
   EXPECT_EQ(monitor.get_subscriber_link_delay(), 0ms);
 }
 
+TEST_F(DelayMonitorTest, BriefDelayOrOneThatOtherGatewaysShareGivesNoRelief) {
+  const std::vector peers{make_peer(500ms, 1, 1), make_peer(500ms, 1, 1)};
+  run_for(150ms, peers);
+  run_for(50ms, {});
+  typical_delay = 200ms;
+  run_for(5s, peers);
+  EXPECT_EQ(monitor.get_own_delay(), (OwnDelay{.is_slow = true}));
+}
+
 TEST_F(DelayMonitorTest, ReliefOutlastsTheDelayAndLongerAfterARecurrence) {
   const std::vector peers{make_peer(350ms, 1, 1), make_peer(350ms, 1, 1)};
   for (const Duration hold_down : {10s, 40s}) {
     run_for(500ms, peers);
-    run_for(hold_down - 1s, {});
+    run_for(hold_down - 800ms, {});
     EXPECT_EQ(monitor.get_own_delay(), (OwnDelay{.relief_level = 1}));
     run_for(1s, {});
     EXPECT_EQ(monitor.get_own_delay(), OwnDelay{});

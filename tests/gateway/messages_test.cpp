@@ -50,7 +50,7 @@ TEST(ViewerMessages, HaveTheDocumentedLayout) {
   std::vector<std::size_t> sizes(messages.size());
   std::ranges::transform(messages, sizes.begin(), [](const Message& message) { return message.header.size(); });
   EXPECT_THAT(sizes, ElementsAre(18, 28, 6, 45, 15, 69, 11, 52, 46, 47, 49, 83, 14, 6, 6, 27, 46));
-  EXPECT_EQ(make_peer_heartbeat().header.size(), 330);
+  EXPECT_EQ(make_peer_heartbeat().header.size(), 338);
 }
 
 TEST(ViewerMessages, RoundTripAndShareTheBody) {

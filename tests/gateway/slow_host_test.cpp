@@ -85,6 +85,10 @@ TEST_F(SlowHost, ViewerGatewayThatStallsSoonDelaysNoViewerAndEachBlockCrossesThe
   EXPECT_NEAR((get_uplink_bytes() - initial_bytes) / (140 * kCameraCount * 20'000), 1, 0.01);
   expect_all_video(fault_time);
   EXPECT_EQ(sum_metric("peer_tunnels_opened_total"), 0);
+  for (const TestViewer* viewer : viewers) {
+    for (CameraId camera = 1; camera < kCameraCount; ++camera)
+      EXPECT_EQ(viewer->get_client().find_serving_gateway(camera), viewer->get_client().find_serving_gateway(0));
+  }
 }
 
 TEST_F(SlowHost, LongStallsOfAViewerGatewayCostNoBlock) {
