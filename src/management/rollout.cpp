@@ -234,6 +234,18 @@ std::vector<ExpectedVideo> Rollout::list_expected_video(NodeId node, MonotonicTi
   return cameras;
 }
 
+MonotonicTime Rollout::find_last_restart_time(CameraId camera) const {
+  const auto get_restart_time = [&](NodeId node) {
+    const auto index = indexes_.find(node);
+    const Entry* const entry = index == indexes_.end() ? nullptr : &entries_[index->second];
+    if (entry == nullptr || !entry->wave_track || !entry->status) return kDistantPast;
+    return entry->status_time - (entry->status->is_restarting ? 0s : entry->status->uptime);
+  };
+  MonotonicTime time = get_restart_time({Role::kCamera, camera});
+  for (const NodeId relay : video_.get_observation(camera).route) time = std::max(time, get_restart_time(relay));
+  return time;
+}
+
 Rollout::TrialHealth Rollout::check_trial(MonotonicTime now, std::uint32_t index, Track track) const {
   const ManagementSettings& settings = state_.bundle->settings;
   TrialHealth health;
@@ -268,9 +280,10 @@ Rollout::TrialHealth Rollout::check_trial(MonotonicTime now, std::uint32_t index
     const MonotonicTime proof_time = video_.get_proof_time(node, video);
     health.has_recovered &= proof_time >= recovery_time;
     health.is_proven &= proof_time >= std::max(recovery_time, soak_end_time);
-    if (now - std::max({observation_time, proof_time, video_.get_wake_time(video.camera)}) >=
-            std::clamp(settings.revert_timeout, kMinVideoTimeout, kMaxVideoTimeout) &&
-        health.failure.empty())
+    const MonotonicTime timeout_start = now - std::clamp(settings.revert_timeout, kMinVideoTimeout, kMaxVideoTimeout);
+    // On a long chain, one relay's restart delays the orders of the next, and each interrupts the video again.
+    if (std::max({observation_time, proof_time, video_.get_wake_time(video.camera)}) <= timeout_start &&
+        health.failure.empty() && find_last_restart_time(video.camera) <= timeout_start)
       health.failure = describe_missing_video(video_.get_observation(video.camera), video);
   }
   return health;

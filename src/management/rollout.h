@@ -121,6 +121,8 @@ class Rollout {
   [[nodiscard]] RolloutProgress get_progress(MonotonicTime now, Track track) const;
   [[nodiscard]] Census take_census(MonotonicTime now, Track track, Role role) const;
   [[nodiscard]] Duration get_soak(Track track) const;
+  // The last time that a wave restarted `camera` or a relay of its route, as far as their answers tell.
+  [[nodiscard]] MonotonicTime find_last_restart_time(CameraId camera) const;
   // Requires a status with a trial on `track`.
   [[nodiscard]] TrialHealth check_trial(MonotonicTime now, std::uint32_t index, Track track) const;
   // Without the cameras that a removal cuts off.

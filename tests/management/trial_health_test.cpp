@@ -314,6 +314,22 @@ TEST_F(TrialHealthTest, ALeaderThatStartsWithTheChangeFirstObservesTheVideo) {
   EXPECT_THAT(finish_files(), ElementsAre(testing::StartsWith("camera:0 reverted")));
 }
 
+TEST_F(TrialHealthTest, TheTimeoutOfVideoStartsAgainWithEachRestartOfTheWave) {
+  settings.revert_timeout = 15s;
+  for (NodeConfigText& text : files) text.node = "harmless";
+  publish_files();
+  run_until_trial(kFirstRelay);
+  // The camera is in the same wave, and starts twice more while the video is missing for 20 s.
+  source_failure = GapCause::kRadioLoss;
+  for (int start_count = 1; start_count < TrialSlots::kMaxStartCount; ++start_count) {
+    run_for(7s);
+    nodes[kCamera]->boot_node(now);
+  }
+  run_for(6s);
+  source_failure.reset();
+  EXPECT_THAT(finish_files(), IsEmpty());
+}
+
 TEST_F(TrialHealthTest, ExpectsNoVideoThatWasMissingBefore) {
   source_failure = GapCause::kLoginRejected;
   run_for(5s);
