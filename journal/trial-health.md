@@ -32,6 +32,8 @@ Rejected options were weighed on paper, unless they have a figure.
   stay on trial, while later waves go ahead, until one relay has carried video or none is left to try.
 - The first version of that took the camera's last proof and its present route as evidence. The proof was from before the camera had moved there.
 - "A relay that `status` shows as up was up." A removed relay still counted as up when its row returned, so `apply --ssh` called it lost. Nodes that the leader cannot reach are now left out.
+- "15 s without a proof is a failure." A good release on the lossy chain reverted on 2 of 32 runs, because late orders made three outages in a row. The timeout now starts again with each restart on the route, and no trial
+  fails while its video arrives. Of 60 runs, half with power losses, all then ended with the release. In two of those with power losses, one node reverted something on the way; that was not traced.
 
 ## Rejoining (415)
 
@@ -65,7 +67,8 @@ The option is `--new-gateway-keys`. `--new-keys` still needs SSH, because it is 
 
 ## Adding one camera at 20,000
 
-`bench/planning/add_camera.py` has 120,000 sites. At a load average of about 50 on 32 cores, it took 13.5 and 14.0 s before, and 10.2 and 10.4 s after; a run at 70 took 12.6 s. The gains are from one profile of each version, in CPU time:
+`bench/planning/add_camera.py` has 120,000 sites. At a load average of about 50 on 32 cores, it took 13.5 and 14.0 s before, and 10.2 and 10.4 s after; a run at 70 took 12.6 s. **On a quiet host it takes 5.7 s** in each of three runs, against a target of 10 s; the earlier version was not timed there.
+ The gains are from one profile of each version, in CPU time:
 
 | change | main thread | others |
 | --- | --- | --- |
