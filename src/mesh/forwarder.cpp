@@ -11,6 +11,7 @@ constexpr Duration kBlockedRetryInterval = 20ms;
 // A block that is this long gets the mark if any of its packets were dropped.
 constexpr Duration kCongestionMarkDuration = 500ms;
 constexpr double kMaxSpareUtilization = 0.8;
+constexpr Duration kMaxCoalescingPrice = 15ms;
 // With rarer beacons, a link would stay down long after its radio has recovered.
 constexpr Duration kMaxNodeDelay = 100ms;
 
@@ -29,6 +30,8 @@ void Forwarder::enqueue(MonotonicTime now, PacketPointer packet) {
   if (packet->header.kind == PacketKind::kNeighbor) return;
   if (!is_outbound(packet->header.kind)) {
     is_ready_ |= packet->previous_hop == self_ || packet->transmission_count > 0;
+    // Without retries, cameras spread their packets so that one fade takes few.
+    if (self_.role == Role::kRelay && link_retry_limit_ != 0) coalescer_.add_packet(now, *packet);
     scheduler_.push(now, std::move(packet));
   } else if (feedback_packets_.size() < kMaxFeedbackPackets) {
     feedback_packets_.push_back(std::move(packet));
@@ -70,13 +73,18 @@ void Forwarder::begin_batch(MonotonicTime now) { is_ready_ |= links_.send_acks(n
 
 MonotonicTime Forwarder::finish_batch(MonotonicTime now) {
   // An aggregate that is forwarded in parts stays in parts, each with a channel access, an ack and wake-ups of its own.
-  const bool is_sending = is_ready_;
+  // Beside a queue, the Router needs many draws to find other routes.
+  const Route* const route = routing_table_.find_nearest_route();
+  const bool is_coalescing = coalescer_.get_deadline() != kNever && now < coalescer_.get_deadline() && route &&
+                             route->price < kMaxCoalescingPrice;
+  const bool is_sending = is_ready_ && !is_coalescing;
   full_channels_.clear();
   bool has_sent = is_sending;
   while (has_sent && !scheduler_.empty()) {
     has_sent = std::ranges::any_of(scheduler_.list_gateways(), [&](GatewayId id) { return send_to_next_hop(now, id); });
   }
   is_ready_ &= !scheduler_.empty();
+  if (scheduler_.empty()) coalescer_.record_empty_queue(now);
   const ChannelScheduler& channel = links_.get_busiest_channel();
   if (is_sending && channel.is_open())
     scheduler_.record_batch(now,
@@ -84,6 +92,7 @@ MonotonicTime Forwarder::finish_batch(MonotonicTime now) {
   links_.finish_batch(now);
 
   MonotonicTime deadline = links_.get_retries().empty() ? kNever : now + 1ms;
+  if (is_coalescing) deadline = std::min(deadline, coalescer_.get_deadline());
   if (is_ready_ || !feedback_packets_.empty()) deadline = std::min(deadline, now + kBlockedRetryInterval);
   for (ChannelScheduler* const full_channel : full_channels_)
     deadline = std::min(deadline, full_channel->defer_packets(now));

@@ -2,6 +2,7 @@
 
 #include "mesh/link_layer.h"
 #include "mesh/load_meter.h"
+#include "mesh/packet_coalescer.h"
 #include "mesh/router.h"
 #include "mesh/scheduler.h"
 
@@ -52,6 +53,7 @@ class Forwarder {
   Router& router_;
   const LoadMeter& load_;
   Scheduler scheduler_;
+  PacketCoalescer coalescer_;
   std::vector<PacketPointer> feedback_packets_;
   // The queue has packets other than the first ones of an aggregate that is still arriving.
   bool is_ready_ = false;

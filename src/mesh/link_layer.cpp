@@ -131,7 +131,7 @@ bool LinkLayer::handle_frame(MonotonicTime now, MonotonicTime arrival_time, Byte
   if (!neighbor) neighbor = add_neighbor(frame->sender);
   if (!neighbor) return true;
   neighbor->last_heard_time = now;
-  if (now - arrival_time > kMaxSocketWait) late_read_time_ = now;
+  if (now - arrival_time > kMaxSocketWait && !is_deferred_ack(bytes)) late_read_time_ = now;
 
   // Unsigned, because the difference between the times of two boots can be any value.
   const bool is_recent =
@@ -211,7 +211,7 @@ bool LinkLayer::handle_body(const Reception& reception, const AckFrame& frame) {
   if (frame.is_indirect && reception.send_time == neighbor.ack_link_time) return true;
   neighbor.ack_link_time = reception.send_time;
 
-  // The socket is read before any timeout is handled, so an ack's wait in it need not lengthen the timeout.
+  // Both sockets are read before any timeout is handled, so an ack's wait in it need not lengthen the timeout.
   ack_arrival_time_ = std::max(ack_arrival_time_, reception.arrival_time);
   const LinkSender::AckTiming timing{
       .now = ack_arrival_time_,
@@ -359,10 +359,11 @@ void LinkLayer::send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<
   if (!is_outbound(packets.front()->header.kind) && std::exchange(is_grouping_, false))
     frame_grouper_.flush_frames(now, radio_, neighbor.id);
   LinkSender& sender = neighbor.sender;
-  // Where frames wait for the CPU, the wake-ups of copies add more delay than the copies save.
-  const bool needs_ack_copy =
-      neighbor.last_probe_via && now - late_read_time_ >= kLateReadMemory && sender.needs_ack_copy(now, packets);
-  const bool needs_trailer = sender.needs_trailer(*packets.back());
+  // Where frames wait for the CPU, copies and trailers add more delay than they save.
+  const bool is_punctual = now - late_read_time_ >= kLateReadMemory;
+  const bool needs_ack_copy = neighbor.last_probe_via && is_punctual && sender.needs_ack_copy(now, packets);
+  const bool needs_trailer = is_punctual && sender.needs_trailer(packets);
+  const bool allows_deferred_ack = sender.allows_deferred_ack(packets.size());
   const ChannelScheduler::Aggregate aggregate{neighbor.id, sender.get_timeout(), sender.get_model().get_steadiness()};
   for (PacketPointer& packet : packets) {
     ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
@@ -375,12 +376,17 @@ void LinkLayer::send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<
                     packet->digest};
     frame.request.has_successor = needs_trailer || &packet != &packets.back();
     frame.request.needs_ack_copy = needs_ack_copy;
+    frame.request.allows_deferred_ack = allows_deferred_ack;
     const Airtime airtime =
         write_frame(now, neighbor, codec_.encode(neighbor.id, get_link_time(now), std::move(frame)));
     sender.record_transmission(neighbor.channel->reserve_airtime(now, aggregate, airtime), std::move(packet),
                                is_sole_link, needs_ack_copy);
   }
-  if (needs_trailer) send_control_frame(now, neighbor, TrailerFrame{sender.make_probe_request()});
+  if (needs_trailer) {
+    TrailerFrame trailer{sender.make_probe_request()};
+    trailer.request.allows_deferred_ack = allows_deferred_ack;
+    send_control_frame(now, neighbor, trailer);
+  }
   activate(neighbor);
 }
 

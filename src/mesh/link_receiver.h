@@ -24,10 +24,16 @@ class LinkReceiver {
     const unsigned advance = (frame.request.sequence - range_.sequence) % kLinkSequenceCount;
     if ((follows_data && advance == 0) || !record_frame(frame)) return false;
     received_[0] = true;
+    is_ack_needed_ |= advance != 1;
     airtime_.add_data_frame({frame.arrival_time, frame.size_bytes, follows_data && advance == 1});
     return true;
   }
-  bool record_trailer(const Frame& frame) { return record_frame(frame); }
+  bool record_trailer(const Frame& frame) {
+    const bool follows_last_frame = frame.request.sequence == range_.sequence;
+    if (!record_frame(frame)) return false;
+    is_ack_needed_ |= !follows_last_frame;
+    return true;
+  }
   // See ProbeFrame::train_index.
   bool record_probe(const Frame& frame, int train_index) {
     const bool is_consecutive = frame.send_time == send_time_ && train_index_ > 0 && train_index == train_index_ + 1;
@@ -58,13 +64,15 @@ class LinkReceiver {
 
   // Requires is_ack_pending().
   AckFrame take_ack(MonotonicTime now, const Advertisement& advertisement) {
-    is_ack_pending_ = needs_ack_copy_ = false;
+    const bool is_deferred = !is_ack_needed_ && !range_.has_successor;
+    is_ack_pending_ = is_ack_needed_ = needs_ack_copy_ = false;
     return {.range = range_,
             .received = received_,
             .echo_time = *send_time_,
             .min_ack_delay = now - arrival_time_,
             .max_ack_delay = now - std::min(arrival_time_, std::exchange(completion_time_, kNever)),
             .answers_probe = std::exchange(has_probe_, false),
+            .is_deferred = is_deferred,
             .frame_airtime = airtime_.take_report(),
             .advertisement = advertisement};
   }
@@ -95,6 +103,7 @@ class LinkReceiver {
     arrival_time_ = frame.arrival_time;
     if (!frame.request.has_successor) completion_time_ = std::min(completion_time_, frame.arrival_time);
     if (!std::exchange(is_ack_pending_, true)) first_arrival_time_ = frame.arrival_time;
+    is_ack_needed_ |= !frame.request.allows_deferred_ack;
     needs_ack_copy_ |= frame.request.needs_ack_copy;
     return true;
   }
@@ -108,6 +117,8 @@ class LinkReceiver {
   MonotonicTime completion_time_ = kNever;
   MonotonicTime first_arrival_time_;
   bool is_ack_pending_ = false;
+  // The pending ack must wake the sender.
+  bool is_ack_needed_ = false;
   bool needs_ack_copy_ = false;
   bool has_probe_ = false;
   int train_index_ = 0;

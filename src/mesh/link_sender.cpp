@@ -25,8 +25,11 @@ constexpr double kMaxAckLossShare = 0.2;
 constexpr Duration kMinDelayedPacketAge = 25ms;
 constexpr Duration kMinAckCopyIdleTime = 10ms;
 constexpr Duration kMaxAckCopyAccessTime = 50us;
-// Noise takes a shorter packet too seldom for a trailer to pay.
+// A trailer costs as much CPU time as an ack. It pays where noise could take a whole aggregate.
+constexpr std::size_t kMaxTrailedFrameCount = 2;
 constexpr std::size_t kMinTrailedPayloadBytes = 300;
+// A small part of the radio's window.
+constexpr Duration kMaxDeferredAirtime = 4ms;
 // A probe that no packet waits for leaves with the node's next wake-up, or at the latest after this long.
 constexpr Duration kMaxProbeDelay = 50ms;
 // A neighbor that acks later than this is short of CPU time, and more frames would only wait in its socket.
@@ -38,7 +41,7 @@ constexpr std::size_t kTrialFrameCount = 4;
 constexpr Duration kMaxTimeout = 600ms;
 // From this weight on, the radio is taken to have that cost.
 constexpr double kMinCostWeight = 0.5;
-// A longer timeout comes from jitter or a queue, which repeats would only lengthen.
+// A longer timeout comes from jitter or a queue, which repeats and deferred acks would only lengthen.
 constexpr Duration kMaxRepeatTimeout = 20ms;
 // A busier radio has no airtime for frames that may be lost, and its silence may be a slowdown.
 constexpr double kMaxBlindUtilization = 0.7;
@@ -97,8 +100,16 @@ bool LinkSender::needs_ack_copy(MonotonicTime now, std::span<const PacketPointer
          });
 }
 
-bool LinkSender::needs_trailer(const Packet& last_packet) const {
-  return last_packet.payload.size() >= kMinTrailedPayloadBytes && are_frames_cheap() && tolerates_fades();
+bool LinkSender::needs_trailer(std::span<const PacketPointer> packets) const {
+  return packets.size() <= kMaxTrailedFrameCount && packets.back()->payload.size() >= kMinTrailedPayloadBytes &&
+         has_spare_capacity() && tolerates_fades() && !health_.is_degraded();
+}
+
+// Such an ack is read by the timeout at the latest. That must be soon, and the window must not need it.
+bool LinkSender::allows_deferred_ack(std::size_t frame_count) const {
+  const Airtime unacked_airtime = model_.get_frame_airtime() * static_cast<int>(frames_.size() + frame_count);
+  return !is_silent() && has_spare_capacity() && tolerates_fades() && get_timeout() < kMaxRepeatTimeout &&
+         unacked_airtime < kMaxDeferredAirtime;
 }
 
 AckRequest LinkSender::make_data_request() const {

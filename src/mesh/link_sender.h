@@ -73,8 +73,9 @@ class LinkSender {
   [[nodiscard]] std::size_t get_min_aggregate_size() const;
   // Whether the ack of an aggregate should also return through a common neighbor.
   [[nodiscard]] bool needs_ack_copy(MonotonicTime now, std::span<const PacketPointer> packets) const;
-  // Whether an aggregate that ends with `last_packet` should have a TrailerFrame.
-  [[nodiscard]] bool needs_trailer(const Packet& last_packet) const;
+  [[nodiscard]] bool needs_trailer(std::span<const PacketPointer> packets) const;
+  // For an aggregate of `frame_count` frames that is about to leave.
+  [[nodiscard]] bool allows_deferred_ack(std::size_t frame_count) const;
   // The request for the next data frame, which record_transmission() must follow.
   [[nodiscard]] AckRequest make_data_request() const;
   // `is_sole_link` says that a resend would take this link again, where the neighbor discards a duplicate.

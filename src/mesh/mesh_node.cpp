@@ -35,7 +35,7 @@ MeshNode::MeshNode(const NodeContext& context, const MeshConfig& config, PacketH
       forwarder_(context.id, config.protocol, links_, routing_table_, router_, load_) {}
 
 void MeshNode::handle_frame(MonotonicTime now, MonotonicTime arrival_time, ByteView frame) {
-  socket_delay_ = std::max(socket_delay_, now - arrival_time);
+  if (!is_deferred_ack(frame)) socket_delay_ = std::max(socket_delay_, now - arrival_time);
   if (extension_ && !frame.empty() && frame.front() == kUnkeyedFrameMarker)
     return extension_->handle_unkeyed_frame(now, frame);
   if (links_.handle_frame(now, arrival_time, frame)) beacon_scheduler_.record_reception(now);

@@ -1,5 +1,6 @@
 #include "runtime/udp_transport.h"
 
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
@@ -7,6 +8,7 @@
 #include <cstring>
 
 #include "runtime/process_clock.h"
+#include "wire/radio_frame.h"
 
 namespace ridgeline {
 namespace {
@@ -32,6 +34,22 @@ struct PacketSlot {
 
 void set_option(int socket, int level, int name, int value) {
   check_system_call(::setsockopt(socket, level, name, &value, sizeof(value)), "setsockopt");
+}
+
+FileDescriptor open_socket(int family) {
+  FileDescriptor socket(check_system_call(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  set_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  set_option(socket.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  set_option(socket.get(), SOL_UDP, UDP_GRO, 1);
+  set_option(socket.get(), SOL_SOCKET, SO_TIMESTAMP, 1);
+  return socket;
+}
+
+std::uint32_t count_dropped_packets(int socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory_info{};
+  socklen_t size = sizeof(memory_info);
+  check_system_call(::getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory_info.data(), &size), "SO_MEMINFO");
+  return memory_info[SK_MEMINFO_DROPS];
 }
 
 // Requires room behind header.msg_controllen.
@@ -72,23 +90,40 @@ NeighborInterfaces::InterfaceIndex get_arrival_interface(msghdr& header) {
 }  // namespace
 
 UdpTransport::UdpTransport(const SocketAddress& address, const AddressBook& neighbors)
-    : socket_(
-          check_system_call(::socket(address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
+    : socket_{open_socket(address.get_family())},
       local_address_(address),
       receive_buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kMaxPacketBytes)) {
-  set_option(socket_.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
-  set_option(socket_.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
-  set_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
-  set_option(socket_.get(), SOL_SOCKET, SO_TIMESTAMP, 1);
   const std::string operation = "cannot bind UDP address " + to_string(address);
-  int result = ::bind(socket_.get(), address.data(), address.size());
+  int result = ::bind(get_descriptor(), address.data(), address.size());
   was_address_missing_ = result < 0 && errno == EADDRNOTAVAIL;
   if (was_address_missing_) {
-    set_option(socket_.get(), SOL_IP, IP_FREEBIND, 1);
-    result = ::bind(socket_.get(), address.data(), address.size());
+    set_option(get_descriptor(), SOL_IP, IP_FREEBIND, 1);
+    result = ::bind(get_descriptor(), address.data(), address.size());
   }
   check_system_call(result, operation);
+  open_deferred_socket();
   set_neighbors(neighbors);
+}
+
+// The port is shared only after it has been bound, so a second process on that address still fails.
+void UdpTransport::open_deferred_socket() {
+  sockaddr_storage bound_address{};
+  auto* const address = reinterpret_cast<sockaddr*>(&bound_address);
+  socklen_t address_size = sizeof(bound_address);
+  check_system_call(::getsockname(get_descriptor(), address, &address_size), "getsockname");
+  FileDescriptor socket = open_socket(local_address_.get_family());
+  set_option(socket.get(), SOL_IP, IP_FREEBIND, 1);
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+  // Returns the index of a socket, in the order of their binding.
+  std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kDeferredAckMarker, 0, 1),
+                                           BPF_STMT(BPF_RET | BPF_K, 1), BPF_STMT(BPF_RET | BPF_K, 0)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (::bind(socket.get(), address, address_size) == 0 &&
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) == 0) {
+    deferred_socket_.emplace(Socket{std::move(socket)});
+  }
 }
 
 void UdpTransport::set_neighbors(const AddressBook& neighbors) {
@@ -104,7 +139,11 @@ void UdpTransport::set_neighbors(const AddressBook& neighbors) {
 
 void UdpTransport::bypass_routes() {
   const bool is_ipv6 = local_address_.get_family() == AF_INET6;
-  set_option(socket_.get(), is_ipv6 ? SOL_IPV6 : SOL_IP, is_ipv6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
+  const auto request_interface = [&](const Socket& socket) {
+    set_option(socket.descriptor.get(), is_ipv6 ? SOL_IPV6 : SOL_IP, is_ipv6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
+  };
+  request_interface(socket_);
+  if (deferred_socket_) request_interface(*deferred_socket_);
   interfaces_.emplace(local_address_).set_neighbors(addresses_);
 }
 
@@ -186,7 +225,7 @@ void UdpTransport::flush() {
     // The flags apply to a whole call.
     std::size_t end_index = index + 1;
     while (end_index < runs_.size() && runs_[end_index].send_flags == run.send_flags) ++end_index;
-    const int sent_count = ::sendmmsg(socket_.get(), &headers[index], end_index - index, run.send_flags);
+    const int sent_count = ::sendmmsg(get_descriptor(), &headers[index], end_index - index, run.send_flags);
     if (sent_count < 0) count_send_error((run.size_bytes + run.segment_size - 1) / run.segment_size);
     index += std::max(sent_count, 1);
   }
@@ -197,7 +236,7 @@ void UdpTransport::flush() {
 void UdpTransport::send_datagram(NodeId neighbor, ByteView datagram) {
   const SocketAddress* const address = find_address(neighbor);
   if (address == nullptr) return;
-  if (::sendto(socket_.get(), datagram.data(), datagram.size(), get_send_flags(neighbor), address->data(),
+  if (::sendto(get_descriptor(), datagram.data(), datagram.size(), get_send_flags(neighbor), address->data(),
                address->size()) < 0) {
     count_send_error(1);
   }
@@ -211,7 +250,7 @@ void UdpTransport::count_send_error(std::size_t datagram_count) {
 }
 
 // Reads one packet per system call. That is cheaper than recvmmsg(), whose every buffer starts outside the cache.
-bool UdpTransport::receive_packet(MonotonicTime now) {
+bool UdpTransport::receive_packet(MonotonicTime now, Socket& socket) {
   const Duration wall_time = read_wall_clock();
   PacketSlot slot;
   msghdr header = slot.make_header(receive_buffer_.get(), kMaxPacketBytes);
@@ -220,12 +259,11 @@ bool UdpTransport::receive_packet(MonotonicTime now) {
     header.msg_name = &source;
     header.msg_namelen = sizeof(source);
   }
-  const ssize_t packet_size = ::recvmsg(socket_.get(), &header, 0);
+  const ssize_t packet_size = ::recvmsg(socket.descriptor.get(), &header, 0);
   if (packet_size < 0) {
-    arrival_time_ = now;
+    socket.arrival_time = now;
     return false;
   }
-  ++received_packet_count_;
   if (interfaces_) {
     interfaces_->poll(now);
     interfaces_->record_datagram(now, {reinterpret_cast<sockaddr*>(&source), header.msg_namelen},
@@ -237,23 +275,32 @@ bool UdpTransport::receive_packet(MonotonicTime now) {
   const Duration age =
       timestamp ? wall_time - std::chrono::seconds{timestamp->tv_sec} - Duration{timestamp->tv_usec} : 0us;
   // The timestamp is on the wall clock, so the bounds limit the error from a step of that clock.
-  arrival_time_ = std::min(now, std::max(arrival_time_, now - age));
+  received_time_ = socket.arrival_time = std::min(now, std::max(socket.arrival_time, now - age));
   return true;
 }
 
 std::optional<ReceivedFrame> UdpTransport::read_datagram(MonotonicTime now) {
   // An empty datagram is returned like any other, so that it counts toward the caller's batch.
-  if (received_bytes_.empty() && !receive_packet(now)) return std::nullopt;
+  if (received_bytes_.empty()) {
+    is_reading_deferred_socket_ =
+        is_reading_deferred_socket_ && deferred_socket_ && receive_packet(now, *deferred_socket_);
+    if (!is_reading_deferred_socket_) {
+      if (!receive_packet(now, socket_)) {
+        is_reading_deferred_socket_ = true;
+        return std::nullopt;
+      }
+      ++received_packet_count_;
+    }
+  }
   const ByteView datagram = received_bytes_.first(std::min(received_segment_size_, received_bytes_.size()));
   received_bytes_ = received_bytes_.subspan(datagram.size());
-  return ReceivedFrame{arrival_time_, datagram};
+  return ReceivedFrame{received_time_, datagram};
 }
 
 void UdpTransport::visit_metrics(const MetricVisitor& visitor) const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> memory_info{};
-  socklen_t size = sizeof(memory_info);
-  check_system_call(::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory_info.data(), &size), "SO_MEMINFO");
-  visitor(kKernelDropMetric, static_cast<double>(memory_info[SK_MEMINFO_DROPS] + send_overflow_count_));
+  const std::uint64_t deferred_count = deferred_socket_ ? count_dropped_packets(deferred_socket_->descriptor.get()) : 0;
+  visitor(kKernelDropMetric,
+          static_cast<double>(deferred_count + count_dropped_packets(get_descriptor()) + send_overflow_count_));
   visitor("frames_unsendable_total", static_cast<double>(unsendable_count_));
 }
 

@@ -16,6 +16,9 @@ namespace ridgeline {
 
 // A non-blocking UDP socket that exchanges datagrams with neighbors in few system calls. Consecutive datagrams of one
 // size to one neighbor cross the kernel as a single packet (GSO and GRO), and queued packets are batched.
+//
+// The kernel passes datagrams that start with kDeferredAckMarker to a second socket on the same port. Nothing waits on
+// that one, so they wake nobody, and the next batch of reads returns them first.
 class UdpTransport {
  public:
   // A dropped packet of several datagrams counts once.
@@ -43,15 +46,22 @@ class UdpTransport {
   void send_datagram(NodeId neighbor, ByteView datagram);
   // The arrival time is the kernel's timestamp, on the clock of which `now` is a fresh reading.
   std::optional<ReceivedFrame> read_datagram(MonotonicTime now);
+  // Without the deferred ones.
   [[nodiscard]] std::uint64_t get_received_packet_count() const { return received_packet_count_; }
 
-  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  // Readable when a datagram that is not deferred has arrived.
+  [[nodiscard]] int get_descriptor() const { return socket_.descriptor.get(); }
   // kKernelDropMetric and frames_unsendable_total.
   void visit_metrics(const MetricVisitor& visitor) const;
 
  private:
   static constexpr std::size_t kMaxRunCount = 32;
 
+  struct Socket {
+    FileDescriptor descriptor;
+    // Of its last packet, or when it was last empty. No later packet arrived before it.
+    MonotonicTime arrival_time = kDistantPast;
+  };
   // Datagrams of `segment_size` bytes, except that the last one may be shorter.
   struct Run {
     const SocketAddress* address = nullptr;
@@ -70,9 +80,14 @@ class UdpTransport {
   void append_datagram(Run run, ByteView datagram);
   [[nodiscard]] bool can_extend_last_run(const Run& next) const;
   void count_send_error(std::size_t datagram_count);
-  bool receive_packet(MonotonicTime now);
+  void open_deferred_socket();
+  bool receive_packet(MonotonicTime now, Socket& socket);
 
-  FileDescriptor socket_;
+  Socket socket_;
+  // Empty if the kernel cannot divide the datagrams.
+  std::optional<Socket> deferred_socket_;
+  // The present batch of reads has yet to find it empty.
+  bool is_reading_deferred_socket_ = true;
   SocketAddress local_address_;
   std::optional<NeighborInterfaces> interfaces_;
   bool was_address_missing_ = false;
@@ -87,8 +102,7 @@ class UdpTransport {
   // The unread datagrams of the last packet.
   ByteView received_bytes_;
   std::size_t received_segment_size_ = 0;
-  // Of the last packet, or when the socket was last empty. No later packet arrived before it.
-  MonotonicTime arrival_time_ = kDistantPast;
+  MonotonicTime received_time_;
   std::uint64_t received_packet_count_ = 0;
   bool is_segmentation_supported_ = true;
   std::uint64_t send_overflow_count_ = 0;

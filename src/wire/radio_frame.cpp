@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kTagBytes = crypto_shorthash_BYTES;
 // In the first byte, beside the version and the index of the FrameBody alternative.
 constexpr unsigned kHasWholeTime = 8;
+// Added to the logarithm of an AckRequest's span if it allows a deferred ack.
+constexpr unsigned kDeferredSpanCode = std::bit_width(kAckWindowSize);
 // The unit of queue delays and prices.
 constexpr Duration kDelayUnit = 250us;
 constexpr float kShortageUnit = ShortageLevels::kMax / 4096;
@@ -49,17 +51,19 @@ bool has_whole_time(const FrameBody& body) {
 }
 
 void write_ack_request(ByteWriter& writer, AckRequest request) {
+  unsigned span_code = std::bit_width(request.span - 1U);
+  if (request.allows_deferred_ack && span_code + kDeferredSpanCode < 16) span_code += kDeferredSpanCode;
   writer.write(request.sequence % kLinkSequenceCount | unsigned{request.has_successor} << 10 |
-                   unsigned{request.needs_ack_copy} << 11 | std::bit_width(request.span - 1U) << 12,
+                   unsigned{request.needs_ack_copy} << 11 | span_code << 12,
                2);
 }
 
 AckRequest read_ack_request(ByteReader& reader) {
   const auto bits = reader.read<std::uint16_t>();
-  const unsigned span = 1U << (bits >> 12);
+  const unsigned span_code = bits >> 12;
   return {static_cast<std::uint16_t>(bits % kLinkSequenceCount),
-          static_cast<std::uint16_t>(reader.require(span <= kAckWindowSize) ? span : 1), (bits >> 10 & 1) != 0,
-          (bits >> 11 & 1) != 0};
+          static_cast<std::uint16_t>(1U << span_code % kDeferredSpanCode), (bits >> 10 & 1) != 0, (bits >> 11 & 1) != 0,
+          span_code >= kDeferredSpanCode};
 }
 
 // A mantissa of 12 bits and a binary exponent of 4, in units of 16 ns.
@@ -226,8 +230,10 @@ ProbeFrame read_probe_frame(ByteReader& reader) {
   return frame;
 }
 
-AckFrame read_ack_frame(ByteReader& reader, LinkTime own_time, bool answers_probe) {
-  AckFrame frame{.range = read_ack_request(reader), .answers_probe = answers_probe};
+AckFrame read_ack_frame(ByteReader& reader, LinkTime own_time, unsigned first_byte) {
+  AckFrame frame{.range = read_ack_request(reader),
+                 .answers_probe = (first_byte & kHasWholeTime) != 0,
+                 .is_deferred = first_byte == kDeferredAckMarker};
   for (std::size_t first_bit = 0; first_bit < frame.range.span; first_bit += 8) {
     const auto bits = reader.read<std::uint8_t>();
     for (std::size_t bit = 0; bit < 8; ++bit) frame.received[first_bit + bit] = (bits >> bit & 1) != 0;
@@ -253,7 +259,7 @@ FrameBody read_body(ByteReader& reader, unsigned first_byte, LinkTime own_time) 
   const unsigned type = first_byte & 7;
   if (type == 0) return read_data_frame(reader);
   if (type == 1) return read_probe_frame(reader);
-  if (type == 2) return read_ack_frame(reader, own_time, (first_byte & kHasWholeTime) != 0);
+  if (type == 2 || first_byte == kDeferredAckMarker) return read_ack_frame(reader, own_time, first_byte);
   if (type == 3) return read_beacon_frame(reader);
   if (type == 5) return TrailerFrame{read_ack_request(reader)};
   reader.require(type == 4);
@@ -303,7 +309,11 @@ ByteView FrameCodec::encode(NodeId receiver, LinkTime time, const FrameBody& bod
   buffer_.clear();
   ByteWriter writer(buffer_);
   const bool is_time_whole = has_whole_time(body);
-  writer.write(kRadioFormatVersion << 4 | (is_time_whole ? kHasWholeTime : 0) | body.index(), 1);
+  const auto* const ack = std::get_if<AckFrame>(&body);
+  writer.write(ack && ack->is_deferred && !is_time_whole
+                   ? kDeferredAckMarker
+                   : kRadioFormatVersion << 4 | (is_time_whole ? kHasWholeTime : 0) | body.index(),
+               1);
   write_radio_node_id(writer, self_);
   writer.write(time, is_time_whole ? 8 : 2);
   std::visit([&](const auto& frame) { write_fields(writer, frame); }, body);

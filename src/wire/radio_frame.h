@@ -16,6 +16,9 @@
 namespace ridgeline {
 
 inline constexpr std::uint8_t kRadioFormatVersion = 5;
+// The first byte of a deferred ack, which waits in its receiver's socket until that node wakes for another reason.
+inline constexpr std::uint8_t kDeferredAckMarker = kRadioFormatVersion << 4 | 6;
+constexpr bool is_deferred_ack(ByteView frame) { return !frame.empty() && frame.front() == kDeferredAckMarker; }
 // A data frame's header and tag, without a route.
 inline constexpr std::size_t kDataFrameOverheadBytes = 25;
 inline constexpr std::size_t kMaxPacketPayloadBytes = kMaxFrameBytes - kDataFrameOverheadBytes;
@@ -146,6 +149,8 @@ struct AckRequest {
   bool has_successor = false;
   // The ack should also return through a common neighbor.
   bool needs_ack_copy = false;
+  // Unless a frame was lost, the sender does not need the ack before its timeout. Ignored with a span over 32.
+  bool allows_deferred_ack = false;
 };
 
 struct DataFrame {
@@ -181,6 +186,8 @@ struct AckFrame {
   bool answers_probe = false;
   // The ack is a copy that returns through a common neighbor.
   bool is_indirect = false;
+  // See kDeferredAckMarker. Such an ack reports no loss and answers no probe.
+  bool is_deferred = false;
   // Of a frame of kMaxFrameBytes on the link that this ack answers. 0 without a recent measurement.
   Airtime frame_airtime{};
   Advertisement advertisement;

@@ -241,6 +241,35 @@ TEST_F(ForwardingTest, VideoAvoidsALinkThatOftenLosesItsAcks) {
   EXPECT_LT(long_frame_count, 50);
 }
 
+TEST_F(ForwardingTest, ABusyRelayWakesOnceForEachAggregateAndNotForItsAck) {
+  boot_columns({1, 1});
+  stream_video(500ms);
+  const double poll_count = get_metric(kRelay0, "mesh_polls_total");
+  run_for(3s, [&] {
+    if (now.time_since_epoch() % 3ms == 0us) send_packet(kWatchedVideo);
+  });
+  EXPECT_LE(get_metric(kRelay0, "mesh_polls_total") - poll_count, 1100);
+  EXPECT_EQ(get_metric(kRelay0, "frames_timed_out_total"), 0);
+}
+
+TEST_F(ForwardingTest, UnwatchedPacketsJoinTheWatchedAggregatesOfABusyRelay) {
+  boot_columns({1, 1});
+  const auto stream_both = [&](Duration duration) {
+    run_for(duration, [&] {
+      if (now.time_since_epoch() % 8ms == 0us) send_packet(kWatchedVideo);
+      if (now.time_since_epoch() % 8ms == 4ms) send_packet({});
+    });
+  };
+  stream_both(1s);
+  const double ack_count = get_metric(kRelay1, "acks_sent_total");
+  stream_both(800ms);
+  EXPECT_LE(get_metric(kRelay1, "acks_sent_total") - ack_count, 110);
+  // The last one finds no aggregate to join.
+  const std::uint64_t last_number = send_packet({});
+  run_for(40ms);
+  EXPECT_EQ(list_deliveries(PacketKind::kVideo).size(), last_number + 1);
+}
+
 TEST_F(ForwardingTest, ABatchGroupsItsFramesByReceiver) {
   boot_columns({2});
   std::vector<NodeId> receivers;

@@ -48,6 +48,24 @@ TEST(LinkReceiverTest, AcksAnAggregateAtItsEndOrSoonAfterItBreaksOff) {
   EXPECT_EQ(receiver.get_ack_time(), kNow + 100us);
 }
 
+TEST(LinkReceiverTest, DefersAnAckOnlyIfItsSenderAllowsThatAndNothingWasLost) {
+  const auto is_deferred = [](std::vector<std::uint16_t> sequences, std::optional<bool> allows_deferred_ack) {
+    LinkReceiver receiver;
+    for (const std::uint16_t sequence : sequences)
+      receiver.record_data_frame(
+          {kNow, 10, {.sequence = sequence, .has_successor = true, .allows_deferred_ack = true}});
+    if (allows_deferred_ack)
+      receiver.record_trailer({kNow, 10, {.sequence = 3, .allows_deferred_ack = *allows_deferred_ack}});
+    return receiver.take_ack(kNow, {}).is_deferred;
+  };
+  EXPECT_TRUE(is_deferred({1, 2, 3}, true));
+  EXPECT_FALSE(is_deferred({1, 2, 3}, false));
+  EXPECT_FALSE(is_deferred({1, 2, 3}, std::nullopt));
+  EXPECT_FALSE(is_deferred({2, 3}, true));
+  EXPECT_FALSE(is_deferred({1, 3}, true));
+  EXPECT_FALSE(is_deferred({1, 2}, true));
+}
+
 TEST(BaseDelayFilterTest, ShowsAQueueButNotDriftOrALastingChange) {
   for (const int drift_ppm : {-100, 100}) {
     BaseDelayFilter filter;

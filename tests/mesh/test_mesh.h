@@ -157,6 +157,8 @@ class TestMesh {
 
   void run_node(Station& station) const {
     if (now.time_since_epoch() % station.wake_interval != 0us) return;
+    const auto is_waking = [&](const auto& entry) { return entry.first <= now && !is_deferred_ack(entry.second); };
+    if (station.deadline > now && std::ranges::none_of(station.socket, is_waking)) return;
     for (; !station.socket.empty() && station.socket.front().first <= now; station.socket.pop_front()) {
       station.node->handle_frame(now, station.socket.front().first, station.socket.front().second);
       station.deadline = now;

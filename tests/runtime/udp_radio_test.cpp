@@ -1,9 +1,12 @@
+#include <poll.h>
+
 #include <thread>
 
 #include "runtime/event_loop.h"
 #include "runtime/radio_loop.h"
 #include "runtime/test_support.h"
 #include "testbed/node/emulated_radio.h"
+#include "wire/radio_frame.h"
 
 namespace ridgeline {
 namespace {
@@ -185,6 +188,20 @@ TEST_F(UdpTest, EventLoopWakesForFramesAndDeadlines) {
 }
 
 // Two emulated radios whose clocks have different origins, on a lossless link with a delay of 2 ms.
+TEST_F(UdpTest, ADeferredAckWakesNobodyAndIsReadWithTheNextBatch) {
+  const std::vector<Bytes> frames{{kDeferredAckMarker, 1}, {2, kDeferredAckMarker}};
+  pollfd input{receiving_transport.get_descriptor(), POLLIN, 0};
+  sending_transport.send_datagram(kReceiverId, frames[0]);
+  EXPECT_EQ(::poll(&input, 1, 20), 0);
+  sending_transport.send_datagram(kReceiverId, frames[1]);
+  ASSERT_TRUE(receive_frames(receiver, 2));
+  EXPECT_THAT(node.frames, testing::UnorderedElementsAreArray(frames));
+}
+
+TEST_F(UdpTest, ASecondTransportCannotShareTheAddress) {
+  EXPECT_THROW(UdpTransport(get_local_address(receiving_transport.get_descriptor()), {}), std::system_error);
+}
+
 class EmulatedRadioTest : public UdpTest {
  protected:
   EmulatedRadioTest() {

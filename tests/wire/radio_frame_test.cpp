@@ -42,6 +42,7 @@ class RadioFrameTest : public testing::Test {
             AckFrame{.range = {7, 11}, .received = 0b101, .echo_time = kEchoTime, .advertisement = advertisement},
             BeaconFrame{1, true, {2, 3}, advertisement},
             ForwardedFrame{kReceiver, payload},
+            AckFrame{.range = {7, 1}, .received = 1, .echo_time = kEchoTime, .is_deferred = true},
             TrailerFrame{{7, 3}}};
   }
 
@@ -53,6 +54,15 @@ class RadioFrameTest : public testing::Test {
       {{kMaxGatewayIndex, 8, 12'345, 250ms, 40ms, 1500, 54'000, {1.5F, 99}, 310ms}, {.gateway = 1, .sequence = 3}},
       20};
 };
+
+TEST_F(RadioFrameTest, OnlyAShortSpanAllowsADeferredAck) {
+  for (const std::uint16_t span : {1, 32, 64, 512}) {
+    const auto body = FrameCodec::peek_body(encode(TrailerFrame{{.span = span, .allows_deferred_ack = true}}));
+    const AckRequest request = std::get<TrailerFrame>(body.value()).request;
+    EXPECT_EQ(request.span, span);
+    EXPECT_EQ(request.allows_deferred_ack, span <= 32);
+  }
+}
 
 TEST_F(RadioFrameTest, DataFrameRoundTrips) {
   const std::vector<NodeId> route = {{Role::kRelay, 9}, {Role::kRelay, 70'000}};

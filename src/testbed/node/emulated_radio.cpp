@@ -4,6 +4,7 @@
 
 #include "core/byte_io.h"
 #include "testbed/model/run_outputs.h"
+#include "wire/radio_frame.h"
 
 namespace ridgeline {
 namespace {
@@ -58,9 +59,11 @@ void EmulatedRadio::deliver_frame(const RadioEmulator::Delivery& delivery) {
   if (open_datagram_.empty()) {
     open_neighbor_ = neighbor;
     open_datagram_ = take_spare_buffer();
+    writer.write(kDeferredAckMarker);
     writer.write(id_.role);
     writer.write(id_.index);
   }
+  if (!is_deferred_ack(frame)) open_datagram_.front() = 0;
   writer.write((arrival_time + clock_.get_correction()).count());
   writer.write(airtime.count());
   writer.write(static_cast<std::uint16_t>(frame.size()));
@@ -90,13 +93,14 @@ std::optional<ReceivedFrame> EmulatedRadio::read_frame(MonotonicTime now) {
 
 void EmulatedRadio::hold_datagram(const ReceivedFrame& datagram) {
   ByteReader reader(datagram.bytes);
+  const bool is_deferred = reader.read<std::uint8_t>() == kDeferredAckMarker;
   const NodeId sender{reader.read_enum(Role::kGateway), reader.read<std::uint32_t>()};
   if (!reader.is_valid()) return;
   const ByteView frames = reader.read_remaining();
   const std::optional<RadioEmulator::Delivery> first = parse_delivery(frames);
   if (!first || held_datagrams_.size() == kMaxHeldDatagramCount) return;
   held_datagrams_.push_back(
-      {first->arrival_time, datagram_count_++, sender, datagram.arrival_time, 0, take_spare_buffer()});
+      {first->arrival_time, datagram_count_++, sender, datagram.arrival_time, is_deferred, 0, take_spare_buffer()});
   held_datagrams_.back().bytes.assign(frames.begin(), frames.end());
   std::ranges::push_heap(held_datagrams_, std::greater{});
 }
@@ -119,7 +123,7 @@ std::optional<ReceivedFrame> EmulatedRadio::release_frame(Duration time) {
 
   ++received_count_;
   const Duration delay = time - std::max(delivery.arrival_time, slot_.resume_time.load() + clock_.get_correction());
-  max_frame_delay_ = std::max(max_frame_delay_, delay);
+  if (!is_deferred_ack(delivery.frame)) max_frame_delay_ = std::max(max_frame_delay_, delay);
   if (delay > kLateThreshold) ++late_count_;
   if (is_blocked) return std::nullopt;
   const Duration host_arrival_time = delivery.arrival_time - clock_.get_correction();
@@ -130,8 +134,14 @@ std::optional<ReceivedFrame> EmulatedRadio::release_frame(Duration time) {
 MonotonicTime EmulatedRadio::flush() {
   ++flush_count_;
   send_open_datagram();
-  if (held_datagrams_.empty()) return kNever;
-  return clock_.get_node_clock().to_monotonic(held_datagrams_.front().arrival_time - clock_.get_correction());
+  Duration arrival_time = Duration::max();
+  for (const HeldDatagram& datagram : held_datagrams_) {
+    if (!datagram.is_deferred) arrival_time = std::min(arrival_time, datagram.arrival_time);
+    // The first of the heap is the earliest.
+    if (!held_datagrams_.front().is_deferred) break;
+  }
+  if (arrival_time == Duration::max()) return kNever;
+  return clock_.get_node_clock().to_monotonic(arrival_time - clock_.get_correction());
 }
 
 void EmulatedRadio::visit_metrics(const MetricVisitor& visitor) const {

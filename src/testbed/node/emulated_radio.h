@@ -9,8 +9,9 @@ namespace ridgeline {
 // The radio emulator around a node's UDP socket. The sender decides each frame's fate and sends the survivors at once,
 // each with its arrival time. The receiver holds a frame until that time.
 //
-// Consecutive frames to one neighbor, up to a flush(), share a datagram, which the kernel fragments if it must: the
-// sender's ID, and then each frame's arrival time, airtime, size and bytes.
+// Consecutive frames to one neighbor, up to a flush(), share a datagram, which the kernel fragments if it must:
+// kDeferredAckMarker if all frames start with it and otherwise 0, the sender's ID, and then each frame's arrival time,
+// airtime, size and bytes.
 class EmulatedRadio final : public UdpRadioDevice, private RadioEmulator::Sink {
  public:
   // A frame that reaches the node this long after its arrival time shows that the host is overloaded.
@@ -45,6 +46,8 @@ class EmulatedRadio final : public UdpRadioDevice, private RadioEmulator::Sink {
     NodeId sender;
     // When the datagram reached the socket, which is after its frames' arrival times if the sender ran late.
     MonotonicTime socket_time;
+    // Its arrival wakes nobody.
+    bool is_deferred;
     std::size_t offset;
     Bytes bytes;
 
