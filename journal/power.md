@@ -37,7 +37,7 @@ The map of `smoke_days`, with the 84 hours in 28 s. Each cell is the lowest char
 The steepest curve has the most margin. It costs 4% more airtime while batteries are low. With it, the ten emptiest relays of seed 1 end within 3 points of each other,
 so routing has little left to gain.
 
-## Results
+## Results of the price
 
 `smoke_days` at full length. The targets are no empty battery, 0.9 viewable, and 0.99 live for the worst 1%. The last three seeds had no part in the tuning.
 
@@ -49,17 +49,49 @@ so routing has little left to gain.
 | 8102 | 508 | **10** | 0 | 0.981 | **0.979** |
 | 8102, without the price | 508 | 11 | 0 | 0.989 | 0.999 |
 
-Seed 8102 misses two targets, and its video is worse than without the price. Its map has a sixth less capacity toward the gateway, so it is
-probably the first case below.
+Seed 8102 missed two targets, and its video was worse than without the price. Its map has a sixth less capacity toward the gateway, and prices move load
+but shed none. With 75 Wh a day, 50 relays ran out one after another without prices, and 0.918 was viewable. With them 23 ran out, nearly together, and 0.878 was viewable.
+
+## The airtime budget
+
+Below half charge, a relay's radios may be busy for `hours left / 36` of the time. The excess fills a **virtual queue** of at most 1 s, which the relay adds to its
+queue delay. So neighbors avoid it packet by packet, backfill stops, and the rate allocation sheds unwatched main streams, all as in any overload. A real limit in the
+radio's scheduler was not built: it would delay watched video, and cut off the substreams once the budget is below their rate.
+
+Seed 8102, with the 84 hours in 60 s. These runs precede the change that wakes relays less often.
+
+| the virtual queue is in | divisor, h | its limit | empty | lowest charge | viewable |
+| --- | --- | --- | --- | --- | --- |
+| the route's delay only, at full length | 16; 24; 32 | 1 s | 5; 3; 1 | 0 | 0.954; 0.923; 0.916 |
+| the route's delay only | 24; 32 | 3 s | 2; 0 | 0; 0.2% | 0.917; 0.905 |
+| **the node's queue delay** | 24; 32; 42 | 1 s | 3; 3; 0 | 0; 0; 0.6% | 0.953; 0.943; 0.908 |
+| the node's queue delay | 32; 42 | 3 s | 2; 0 | 0; 1.9% | 0.922; 0.894 |
+
+The two places cost about the same. The node's queue delay was chosen since it also makes the map show the relay as a bottleneck.
+
+At full length, after that change. The divisor was chosen on seed 8102, and the seeds from 8201 on had no part in that.
+
+| seed | divisor, h | empty | lowest charge | viewable | watched | live, worst 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8102 | no budget | 8 | 0 | 0.993 | 0.997 | 0.993 |
+| 8102 | 42 | 0 | 3.4% | 0.897 | 0.989 | 1 |
+| 8201; 8202 | 42 | 0 | 7.0%; 7.6% | 0.989; 0.992 | 1 | 1 |
+| 8102 | **36** | 0 | 1.5% | 0.931 | 0.999 | 1 |
+| 1 | **36** | 0 | 7.4% | 0.997 | 1 | 1 |
+| 8203; 8204; 8205 | **36** | 0 | 5.5%; 7.9%; 7.6% | 0.977; 1; 1 | 1 | 1 |
+| 1, with 75 Wh a day | no budget | 18 | 0 | 0.911 | 0.913 | 0.938 |
+| 1, with 75 Wh a day | 42 | 13 | 0 | 0.797 | 0.919 | 0.988 |
+| 1, with 75 Wh a day | **36** | 15 | 0 | 0.818 | 0.919 | 0.964 |
+
+## The history on disk
+
+A restart used to cost the forecast for an hour, and its knowledge of the sun for a day. `battery-history` has the last day's readings by the wall clock, and is ignored if that
+has gone back. A host without a clock that runs while it is off takes the outage for no time. The simulator does not model the file.
 
 ## What stands in the way
 
-1. **Prices move load, and shed none** (known issue 425). With 75 Wh a day, no price that was tried lasts. Without prices 50 relays ran out one after
-   another, and 0.918 was viewable. With them 23 ran out, nearly together, and **0.878 was viewable, which is worse**. The next step is for a relay whose forecast stays
-   short to limit its airtime, so that cameras fall back to their substreams.
-2. **A camera node has no reserve mode.** It reports its battery, and saves nothing. Stills need a stall cause of their own,
-   so that no viewer takes one for live video, and the simulator gives cameras no battery.
-3. **The history is in memory.** In the first night after a start, even in clear weather, a relay forecasts about 70 hours and is priced accordingly.
-4. **A large price that all routes share may hide congestion upstream**, because the router weighs surcharges by their ratio. Low batteries
+1. **With 75 Wh a day, 15 relays still run out** (known issue 425). A relay would have to start shedding about a day earlier, and nothing tells it how long the smoke will last.
+   A divisor that large would cost seed 8102 its target of 0.9 viewable, which 42 already misses.
+2. **Shed footage waits in the spools** until the batteries recover, so the saved ratio at the run's end equals the viewable one.
+3. **A large price that all routes share may hide congestion upstream**, because the router weighs surcharges by their ratio. Low batteries
    together with an overload were not measured.
-5. Wake-ups cost a busy relay 0.8 W, a quarter of what it can spend above its idle power.

@@ -9,7 +9,7 @@ namespace ridgeline {
 namespace {
 
 // The budget is the hours left over this. A higher value sheds earlier; journal/power.md compares some.
-constexpr double kFullBudgetHours = 42;
+constexpr double kFullBudgetHours = 36;
 constexpr double kMinBudget = 0.05;
 // Beyond every target delay of the rate allocation.
 constexpr Duration kMaxDelay = 1s;
