@@ -27,6 +27,10 @@ avoids a third, common package. Removing a package stops its nodes, and a stoppe
 **What a relay compiles.** Its configuration parser linked the whole archive for one file, and its process the test bed's emulator.
 `archive_placement` is now a library of its own, which drops 57 files. The small packages omit the test bed's hooks, which drops 50 more from a relay,
 so `ridgeline up` and the demo need the whole package. From nothing, arm64 takes 11 CPU-minutes and armhf 5, on a loaded host.
+All three architectures were also built by an unprivileged user with `sudo` in a minimal Debian 12 from `debootstrap`.
+
+**The host's small packages** reuse the whole package's build directory, where only one object file differs. A second directory with ccache
+was tried first, and compiled everything again: with debug information, ccache hashes the working directory.
 
 **The payload hash** keeps `__uint128_t` where it exists, because it limits a gateway. armhf uses four 32-bit products, and x86 tests both forms.
 
@@ -75,7 +79,7 @@ One release of five programs reached the chain of four nodes in 36 s, and ran ag
 three starts. A hang costs three revert timeouts, for which the nodes behind that relay are cut off. No system call was filtered. The replacement of a package with
 0.8.0's scripts by the small ones was tried once, by hand.
 
-That stage takes about a quarter of an hour, so it is not part of a plain `.ci/run`. The amd64 units, and the gateway's and the archive's, did not run in it.
+Its tests take 8 minutes on a loaded host, so a plain `.ci/run` omits that stage. The amd64 units, and the gateway's and the archive's, did not run in it.
 
 ## Sizing
 
@@ -85,6 +89,7 @@ ARM's memory is from the virtual machines, with one camera, since qemu-user adds
 
 ## Not done
 
+- A plain `.ci/run` was not timed with the stage `arm`, which runs beside the others with a low priority for its compilers.
 - A real board, a radio's own firmware, MIPS, and an RTSP camera on ARM.
 - A camera node's 160 MB of libraries are mostly dependencies of FFmpeg's codecs, such as ICU and codec2, which it never calls.
 - The launcher reads a whole image into memory, so a relay's peak is 15 MB instead of 3.
