@@ -17,7 +17,7 @@ and 6 archive nodes. Six of them lose 50 to 65% of their time and the rest 20%, 
 | 21, 22, 23 | 0.953, 0.971, 0.957; 0.83, 0.53, 0.23; 0.983, 0.973, 0.941 | 0.999, 0.998, 0.999; 0.93, 0.88, 0.93; 1, 0.999, 1 |
 
 Seeds 2 and 23 had 1 and 5 `slow_reroute` before, and none has one after. A frame's p99 fell from 930–1,250 ms to 370–670. With 96 cameras, the worst 1% is one camera,
-and 0.90 is one GOP. A small `up` with six stalling nodes was 0.994 viewable both before and after; its 192 log lines of new tunnels fell to none.
+and 0.90 is one GOP. A small `up` with six stalling nodes was 0.994 viewable both before and after; its 192 log lines of new tunnels fell to none, and to 2 in a later run.
 
 ## Design
 
@@ -53,7 +53,7 @@ radio gateway, which was truly short: it prevented a trial, and gave 0.89 viewab
 
 | tried | result |
 | --- | --- |
-| All or nothing: relieve the slowest third | A gateway that was only full passed its whole load on, and filled the next: 0.976 on seed 2. |
+| All or nothing: relieve the slowest third | A gateway that was only full passed its whole load on, and filled the next: 0.997, 0.976 and 0.997 on the tuning seeds, against 0.989, 0.9995 and 0.996 with shares. That is within their noise; shares were kept because they move less at once. |
 | Sending each subscription to its camera's distributor | Better in `simulate` (0.995 to 1 on seeds 36, 2, 3, 11 and 12), since it saves the copy between viewer gateways. On real machines, see below. |
 | Only a majority of all connections as evidence | Fair queueing delays only the largest flows, so a full gateway never reported. Two peers with a fifth of the peers' bytes now suffice. |
 
