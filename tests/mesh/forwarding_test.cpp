@@ -231,8 +231,9 @@ TEST_F(ForwardingTest, VideoAvoidsALinkThatOftenLosesItsAcks) {
     long_frame_count += sender == kRelay0 && receiver == kRelay1 && frame.size() > 1000 ? 1 : 0;
   };
   // The nearer relay receives every frame. Packets are too far apart for a recent ack to affect the choice.
-  is_frame_lost = [&](NodeId sender, NodeId receiver, const Bytes&) {
-    return sender == kRelay1 && receiver == kRelay0 && now.time_since_epoch() % 450ms < 150ms;
+  is_frame_lost = [&](NodeId sender, NodeId receiver, const Bytes& frame) {
+    return sender == kRelay1 && receiver == kRelay0 && now.time_since_epoch() % 450ms < 150ms &&
+           std::holds_alternative<AckFrame>(FrameCodec::peek_body(frame).value());
   };
   for (int count = 0; count < 200; ++count) {
     send_packet(kWatchedVideo);
@@ -246,9 +247,10 @@ TEST_F(ForwardingTest, ABusyRelayWakesOnceForEachAggregateAndNotForItsAck) {
   stream_video(500ms);
   const double poll_count = get_metric(kRelay0, "mesh_polls_total");
   run_for(3s, [&] {
-    if (now.time_since_epoch() % 3ms == 0us) send_packet(kWatchedVideo);
+    if (now.time_since_epoch() % 7ms == 0us) send_packet(kWatchedVideo);
   });
-  EXPECT_LE(get_metric(kRelay0, "mesh_polls_total") - poll_count, 1100);
+  // Each of the 429 acks arrives just before the next packet.
+  EXPECT_LE(get_metric(kRelay0, "mesh_polls_total") - poll_count, 480);
   EXPECT_EQ(get_metric(kRelay0, "frames_timed_out_total"), 0);
 }
 

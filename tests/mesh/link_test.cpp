@@ -49,7 +49,7 @@ TEST(LinkReceiverTest, AcksAnAggregateAtItsEndOrSoonAfterItBreaksOff) {
 }
 
 TEST(LinkReceiverTest, DefersAnAckOnlyIfItsSenderAllowsThatAndNothingWasLost) {
-  const auto is_deferred = [](std::vector<std::uint16_t> sequences, std::optional<bool> allows_deferred_ack) {
+  const auto is_deferred = [](const std::vector<std::uint16_t>& sequences, std::optional<bool> allows_deferred_ack) {
     LinkReceiver receiver;
     for (const std::uint16_t sequence : sequences)
       receiver.record_data_frame(

@@ -1,0 +1,98 @@
+# Fewer wake-ups in the link layer
+
+## The problem
+
+Wake-ups are [two thirds of a relay's CPU time](runtime.md#fifth-round-the-tick-and-what-a-deployed-relay-does), and the valley
+[fills a 32-core host](cpu-shortage.md#the-whole-valley-and-what-stands-in-the-way). The aim was half as many at the same latency.
+
+Unless a row says otherwise, figures are from `simulate` on `bench/relay/fifth_valley.toml`, seed 1, one run of 6 s after 10 s of warm-up. Temporary
+counters classified each relay poll by its input. Polls are in thousands per second, and latencies are the frame p50/p99 in ms. Two runs of one
+design differ by about 1% of the polls, 1 ms of p50 and 5 ms of p99. Most of this map's cameras are watched.
+
+| cause of a poll, before (seeds 1 and 2, 6 s of warm-up) | polls |
+| --- | --- |
+| A complete aggregate of video; a part of one; a status or feedback | 39; 7; 2 |
+| An ack, and nothing to send; an ack, and packets to send | 22; 6 |
+| A copy of an ack, to pass on or to read | 17 |
+| A probe; the timer for a probe; for a resend | 7; 6; 3 |
+
+An aggregate has 3.3 packets, and a third have one. Noise takes about 6% of the long frames outside fades, and each resend then travels alone until it
+meets other traffic. An aggregate times out in 3% of the cases directly after an ack, in 12% after 10 ms without one, and in 22 to 25% after 60 ms.
+
+## What each change gained
+
+| change | compared with | polls | latency | airtime |
+| --- | --- | --- | --- | --- |
+| Before | | 107 | 74/145 | 1.213 |
+| No ack copies with data | Before | 98 | 79/164 | 1.207 |
+| A short **trailer** frame after each aggregate of up to two packets, so that its loss in noise is reported, and needs no probe | No copies | 95 | 79/160 | 1.207 |
+| The router counts each link's **timeout rate**, which shows short fades and those of the reverse direction | No copies | 95 | 77/156 | 1.205 |
+| Copies only on a link without an ack for 10 ms | All copies, with trailers and timeout rates: 99; 72/144; 1.210 | 90 | 76/157 | 1.203 |
+| Watched packets of any age are resent at a conclusive timeout | Only from 25 ms: 88; 76/161; 1.198 | 89 | 73/157 | 1.217 |
+| A probe that no packet waits for leaves with the next wake-up, within 50 ms | Its own timer, both with the held resend below: 93; 69/141 | 90 | 69/142 | same |
+| Unwatched packets wait up to 12 ms for a busy relay's next aggregate (`PacketCoalescer`) | Without: 91; 72/151 | 86 | 72/149 | same |
+| **Deferred acks** | The previous row | 79 | 72/152 | same |
+| All, with trailers on short aggregates only | Before | 81 | 73/150 | 1.226 |
+
+**Deferred acks.** An ack that reports no loss is needed only by its timeout. It has its own first byte, and a socket filter passes it to a second socket on
+the same port, on which nothing waits. The node reads it when it next wakes, and that is its timeout at the latest. So this removes only the wake-ups for acks that
+have other input between their arrival and the timeout, about 40%. It costs one system call per wake-up. The simulator and the emulator follow the same rule.
+
+## What the other scenarios brought back
+
+| case | what went wrong | rule |
+| --- | --- | --- |
+| 120 µs of CPU time per frame, as in `slow_cpu` | A trailer on every aggregate saved 3% more polls, but gave 147/329 ms against 127/260 | Only short aggregates have one, and none while frames wait for the CPU: 125/261 |
+| `heavy_rain`, 8 s | Untried links seemed far better than those that time out: p99 833 ms against 742 | The timeout rate counts by the link's steadiness |
+| A slow relay beside a longer branch | With a sixth as many draws, the router did not find the branch in 10 s | No coalescing beside a queue |
+
+## Whole scenarios
+
+Before is c9c022c0. After is 1eee4245's link layer, and includes e3de16ee's changes to cameras and sole links. Runs are shortened, except the chain's.
+
+| scenario, seeds | before | after |
+| --- | --- | --- |
+| `valley`, 5171, 7 s: polls; latency; airtime | 552; 74/158; 1.307 | 415; 73/160; 1.306 |
+| `slow_cpu`, 27, its first 17 s: latency; live for the worst 1% | 95/281; 1 | 95/269; 1 |
+| `heavy_rain`, 811 and 812: viewable; latency | 0.999; 283/750 | 0.999; 300/757 |
+| `weather`'s rain on a fifth of the valley, 811 and 812 | 132/254 | 139/270 |
+| Field radios with one gateway, 811 and 812 | 82/288 | 78/277 |
+| `link_rates`, 71: viewable; worst 1% | 0.883; 0.38 | 0.877; 0.25 |
+| `chain_86_percent`, 6, 61 and 62: p99 | 284 | 302. It is 283 before e3de16ee, and 298 to 303 without trailers or deferred acks. |
+
+Campaign seeds 734100 to 734139 pass.
+
+In `up`, on a quiet 32-core host, one run of the valley each (seed 9277, 12 s) measured the first commit, 3bc71d59, which has neither deferred acks nor coalescing.
+Relays took 17.2 cores instead of 18.4, and a frame 123/256 ms instead of 140/303. Wake-ups fell by only 4%, since a full host already merges them.
+
+Two fifths of the valley that ran at once on an overloaded host both collapsed. In all three such pairs, the one with deferred acks was less viewable: 0.20 to 0.49, against
+0.47 to 0.74. That was not traced. One run each by itself gave 0.999 with them and 0.992 without.
+
+## What failed
+
+| attempt | polls | latency | airtime |
+| --- | --- | --- | --- |
+| A relay holds an aggregate until its lost packets have been resent | 100 to 95 | 77/164 to 89/184 | same |
+| Aggregates of 4 ms, and no spreading of bursts | 100 to 91 | 77/164 to 87/185 | same |
+| Data in place of every probe: a resend at the first timeout, and a link that is tried again after 40 ms | 88 to 92 | 76/161 to 67/155 | 1.20 to 1.64 |
+| The same, if the next relay could discard 80% of the duplicates at no cost | 81 | 67/158 | 1.31 |
+| No more probes once the packets have been resent | 98 to 93 | 79/164 to 83/173 | 1.21 to 1.24 |
+| A resend at the first timeout, which its receiver holds until the first receiver's ack passes through it | 90 | 69/142 | 1.26 |
+| All nodes prefer the same relays, weakly; strongly | 88 to 80; 72 | 76/161 to 82/174; 94/193 | 1.22; 1.29 |
+| Idle probes two or four times as far apart | same | same | +1% |
+
+The held resend was built in full. It discarded only half of the duplicates, probably because the fade that takes an ack often takes the probe too. Resending
+at once on links that seldom lose acks reaches the same latency and airtime without it.
+
+Two gains were measured and not landed. A sharper draw, with squared weights and a bonus that decays with the last ack's age, gave 74 against 79, with the
+same latency and 1% less airtime. It needs tuning on loaded meshes. Skipping the probe for watched packets older than 50 ms took the p99 from 161 to
+150 ms, but [such a rule raised the load on field radios](loss-recovery.md).
+
+## What stands in the way
+
+The aim is missed: polls fell by a quarter. About 40,000 a second bring data, and every way of merging them cost about as much latency as it saved polls,
+in percent. Most of the others are one for each aggregate, at its ack or its timeout. Only a radio that reports its own losses would remove those.
+
+An idle relay still wakes for each neighbor's beacon. Routine beacons could use the second socket too, which was not tried.
+
+The link layer is no smaller. It gained 15 constants and 3 flags.
