@@ -55,7 +55,7 @@ Relays are the first canaries, so a release that is broken everywhere costs no p
 
 ## Measurements
 
-`simulate scenarios/fleet_update.toml` takes 56 CPU-minutes. These are single runs of its own seed, without the fixes of the last two items above. No other seed was run at this size.
+`simulate scenarios/fleet_update.toml` takes 56 CPU-minutes. These are single runs of its own seed, without the fixes of the last two items above. [Two other seeds](trial-health.md#fleet_update-on-fresh-seeds) came later.
 
 | | first design | final pacing | target |
 | --- | --- | --- | --- |

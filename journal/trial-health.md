@@ -82,6 +82,20 @@ The option is `--new-gateway-keys`. `--new-keys` still needs SSH, because it is 
 The main thread still loads the site list (1.9 s), writes 270 MB (1.0 s), and places the cameras (0.7 s). The others format (6.8 s) and sign (4.1 s) the files of all nodes, since each has the bundle's serial.
 A serial for each node would let a run skip the unchanged ones.
 
+## `fleet_update` on fresh seeds
+
+Single runs at full size. They predate the last wrong guess above and its two fixes, canaries per processor, and that day's other changes to the mesh. The check found no violation, with no restart excused.
+
+| | 7301 | 7302 | target |
+| --- | --- | --- | --- |
+| A setting that restarts every node | 80 s | 74 s | 120 s |
+| The rotation, with its wait for that setting | 112 s | 275 s | 120 s |
+| A broken release, until halted and reverted | 51 s | 54 s | 120 s |
+| A good release of 5 MiB | 97 s | 94 s | 120 s |
+| Unreached; reverted nodes | 0; 20 | 16; 20 | 0; 1 to 50 |
+| Viewable; worst 1% live; saved | 0.9909; 0.9968; 1.0000 | 0.9906; 0.9968; 1.0000 | 0.98; 0.97; 0.998 |
+| Most bytes received, of the image's size | 1.02 | 1.02 | 1.3 |
+
 ## Stricter tests
 
 - The checker no longer counts a restarting or broken node as down, so a rollout that freezes a picture for 5 s is a `slow_reroute`.
