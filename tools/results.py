@@ -48,7 +48,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--baseline", type=parse_baseline, action="append", default=[], metavar="VERSION=PROGRAM",
                         help="an earlier version's ridgeline program (default: build it from its commit); repeatable")
     parser.add_argument("--page", type=parse_file_path, default=ROOT / "docs" / "results.md", metavar="FILE",
-                        help="the page to rewrite; its records and plot are beside it (default: docs/results.md)")
+                        help="the page to rewrite; its records and plots are beside it (default: docs/results.md)")
     add_run_options(parser, "results", default_job_count=1)
     options = parser.parse_args()
     for section in set(options.sections) - set(SECTIONS):

@@ -3,6 +3,8 @@
 import argparse
 import math
 import random
+import re
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypedDict
@@ -27,10 +29,19 @@ DESIGNS = {"defaults": (), "no substream": ("protocol.substream=off",), "no repa
            "recovered blocks only": ("protocol.substream=off", "protocol.repair=off"),
            "greedy forwarding": ("protocol.forwarding=greedy",)}
 
+# The scenario and overrides for each kind of radio, and the offered loads as shares of the capacity limit.
+RADIO_KINDS: dict[str, tuple[Path, tuple[str, ...]]] = {
+    "full duplex": (GOODPUT_MAP, ("radio.rate_mbit_s=15",)),
+    **{name: (ROOT / "scenarios" / f"{scenario}.toml", ())
+       for name, scenario in (("half duplex", "half_duplex_overload"), ("a rate per link", "link_rates"),
+                              ("shared channels", "shared_channels"))}}
+LOADS_OVER_LIMIT = [0.3, 0.5, 0.7, 0.9, 1.25, 2.0, 3.0]
+
 FIELDS = ["viewable_ratio", "viewable_ratio_p1", "live_ratio_p1", "longest_freeze_ms", "frame_latency_ms.p50",
           "frame_latency_ms.p99", "violations"]
 SECTION_FIELDS = {"scenarios": ["watched_viewable_ratio", "saved_ratio"],
                   "goodput": ["goodput_over_bound"],
+                  "overload": ["captured_mbit_s", "shown_mbit_s", "capacity_limit_mbit_s"],
                   "real_time": ["frame_drops.kernel", "cpu_cores.relay"],
                   "versions": ["cpu_cores", "cpu_cores.relay", "radio_cost_over_floor"]}
 
@@ -55,6 +66,8 @@ class Job:
     runtime: str = "simulate"
     version: str = CURRENT_VERSION
     core_count: int | None = None
+    # Scales the cameras' bitrates to this share of the capacity limit.
+    load_over_limit: float | None = None
 
     def get_section(self) -> str:
         return self.name.partition("/")[0]
@@ -81,6 +94,8 @@ def list_jobs() -> list[Job]:
               for name in RUNNABLE_SCENARIOS for index in range(REPEAT_COUNT)),
             *(Job(f"goodput/{design}/{load}", GOODPUT_MAP, (f"radio.load_factor={load}", *overrides))
               for design, overrides in DESIGNS.items() for load in LOAD_FACTORS),
+            *(Job(f"overload/{kind}/{load}", scenario, overrides, load_over_limit=load)
+              for kind, (scenario, overrides) in RADIO_KINDS.items() for load in LOADS_OVER_LIMIT),
             *(Job(f"real_time/{name}/0", get_scenario_path(name), runtime="up") for name in REAL_TIME_SCENARIOS),
             *list_version_jobs()]
 
@@ -98,9 +113,24 @@ def compute_baseline_frame_latency(result: Result) -> dict[str, float]:
             for percent in (50, 99) if latencies_us}
 
 
+def compute_bitrate_kbit_s(program: Path, scenario: Path, arguments: list[str], load_over_limit: float) -> int:
+    """Returns the cameras' mean bitrate at which they offer `load_over_limit` of the capacity limit."""
+    reference_kbit_s = 1000
+    output = subprocess.check_output([program, "capacity", scenario, "--limit-only", *arguments,
+                                      "--set", f"video.bitrate_kbit_s={reference_kbit_s}"], text=True)
+    match = re.search(r"video is ([0-9.]+) of it", output)
+    if not match:
+        raise ValueError(f"`ridgeline capacity {scenario}` printed no load: {output!r}")
+    return round(reference_kbit_s * load_over_limit / float(match[1]))
+
+
 def execute_job(job: Job, program: Path, options: argparse.Namespace) -> Record:
     seed = random.randrange(1000, 1_000_000) if job.has_random_seed else None
     arguments = format_overrides(job.overrides) + ([] if seed is None else ["--seed", str(seed)])
+    if job.load_over_limit is not None:
+        bitrate_kbit_s = compute_bitrate_kbit_s(program, job.scenario, arguments + format_overrides(options.set),
+                                                job.load_over_limit)
+        arguments += format_overrides([f"video.bitrate_kbit_s={bitrate_kbit_s}"])
     if job.runtime == "simulate":
         arguments += ["--threads", str(max(1, count_cores() // options.jobs))]
     run = Run(job.scenario, job.name.replace(" ", "_"), arguments, job.runtime, program, job.core_count)

@@ -1,11 +1,15 @@
-"""Writes the generated tables of docs/results.md, and its plot, from the records of the runs."""
+"""Writes the generated tables of docs/results.md, and its plots, from the records of the runs."""
 
 from collections import defaultdict
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from measure import TARGETS, format_bounds, format_range, meets_target
 from measurement import format_table, replace_section
 from results_jobs import Record
+
+if TYPE_CHECKING:
+    from matplotlib.figure import Figure
 
 # Header and decimal places, by report field.
 COLUMNS = {"viewable_ratio": ("viewable", 4), "viewable_ratio_p1": ("viewable, worst 1%", 3),
@@ -56,13 +60,42 @@ def format_section(section: str, groups: Groups) -> str:
     return f"{format_table(header, rows)}\n\nHardware: {'; '.join(hardware)}."
 
 
-def write_plot(groups: Groups, path: Path) -> None:
+def create_figure(width_inches: float) -> "Figure":
     # Imported here, so that a host which only runs a shard does not need matplotlib.
     import matplotlib
     from matplotlib.figure import Figure
 
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "ridgeline", "lines.markersize": 4})
-    figure = Figure(figsize=(10, 4), layout="constrained")
+    return Figure(figsize=(width_inches, 4), layout="constrained")
+
+
+def list_shown_bitrates(records: list[Record]) -> list[tuple[float, float]]:
+    """Returns the offered and the shown bitrate of each completed run, as shares of its capacity limit."""
+    figures = (record["figures"] for record in records)
+    return [(offered / limit, shown / limit) for run in figures if (limit := run["capacity_limit_mbit_s"])
+            if (offered := run["captured_mbit_s"]) is not None and (shown := run["shown_mbit_s"]) is not None]
+
+
+def write_overload_plot(groups: Groups, path: Path) -> None:
+    figure = create_figure(7)
+    axes = figure.subplots()
+    axes.plot([0, 1, 3.2], [0, 1, 1], color="gray", linestyle=":")
+    for index, ((kind,), records) in enumerate(groups.items()):
+        if not (points := list_shown_bitrates(records)):
+            continue
+        loads, shown_shares = zip(*points)
+        peak = max(shown_shares)
+        lowest = min(shown_shares[shown_shares.index(peak):])
+        axes.plot(loads, shown_shares, f"C{index}o-", label=f"{kind}: at least {lowest / peak:.0%} of the peak")
+    axes.set(xlim=(0, 3.2), ylim=(0, 1.05), xlabel="offered video / capacity limit",
+             ylabel="shown video of both streams / capacity limit")
+    axes.grid(alpha=0.3)
+    axes.legend(fontsize=9, loc="lower right")
+    figure.savefig(path, metadata={"Date": None, "Creator": None})
+
+
+def write_goodput_plot(groups: Groups, path: Path) -> None:
+    figure = create_figure(10)
     goodput_axes, live_axes = figure.subplots(ncols=2)
     goodput_axes.plot([0, 1, 4], [0, 1, 1], color="gray", linestyle=":")
     for index, ((design,), records) in enumerate(groups.items()):
@@ -85,5 +118,6 @@ def write_page(records: list[Record], page: Path) -> None:
     for section in ("scenarios", "real_time", "versions"):
         groups = group_records(records, section)
         replace_section(page, section, format_section(section, groups) if groups else "Not measured.")
-    if groups := group_records(records, "goodput"):
-        write_plot(groups, page.with_name("goodput.svg"))
+    for section, write_plot in (("goodput", write_goodput_plot), ("overload", write_overload_plot)):
+        if groups := group_records(records, section):
+            write_plot(groups, page.with_name(f"{section}.svg"))

@@ -163,7 +163,7 @@ TEST_F(ReportTest, SubstreamCoversShedVideo) {
   }
   // The substream covers 9.5 s to 14.5 s, and the main stream resumes at 16 s.
   expect_fields(R"({"live_ratio": 0.95, "live_ratio_p1": 0.9, "watched_live_ratio": 0.9, "longest_freeze_ms": 1500,
-      "viewable_ratio": 0.825, "longest_gap_ms": 6000, "shed_ratio": 0.15, "diagnosis": {
+      "viewable_ratio": 0.825, "longest_gap_ms": 6000, "shed_ratio": 0.15, "shown_mbit_s": 1.675, "diagnosis": {
         "worst_live_cameras": [{"camera": 0, "viewer": 60, "live_ratio": 0.9, "longest_freeze_at_s": 10.5}],
         "longest_freezes": [{"camera": 0, "longest_freeze_ms": 1500}],
         "live_ratio_per_second": [1, 1, 1, 1, 1, 0.75, 1], "viewable_ratio_per_second": [1, 1, 1, 1, 1, 0.5, 0.5],

@@ -68,6 +68,19 @@ Duration measure_overlap(Period window, std::span<const Period> periods) {
   return overlap;
 }
 
+// Returns the size of the shown blocks of `stream`, each in proportion to its part within `window`.
+double measure_shown_bytes(Period window, const StreamHistory& stream, std::span<const Outcome> outcomes) {
+  double size_bytes = 0;
+  for (auto block = std::ranges::upper_bound(stream.captured, window.start, {},
+                                             [](const BlockHistory& each) { return each.capture.get_period().end; });
+       block != stream.captured.end() && block->capture.time < window.end; ++block) {
+    const Duration overlap = window.intersect(block->capture.get_period()).get_length();
+    if (overlap > 0s && outcomes[block - stream.captured.begin()].is_shown)
+      size_bytes += static_cast<double>(block->capture.size_bytes) * (1.0 * overlap / block->capture.duration);
+  }
+  return size_bytes;
+}
+
 }  // namespace
 
 std::vector<Outcome> compute_outcomes(const StreamHistory& stream, std::span<const ViewerEvent> events) {
@@ -120,9 +133,13 @@ Reception compute_reception(const CameraHistory& camera, std::span<const ViewerE
   Reception reception{.outcomes = compute_outcomes(camera.main, main_events),
                       .shown_periods = list_periods(camera.substream, substream_outcomes, &Outcome::is_shown)};
   for (std::size_t index = 0; index < reception.outcomes.size(); ++index) {
-    const Period period = camera.main.captured[index].capture.get_period();
-    reception.live_durations.push_back(
-        reception.outcomes[index].is_shown ? period.get_length() : measure_overlap(period, reception.shown_periods));
+    const Capture& capture = camera.main.captured[index].capture;
+    const Period period = capture.get_period();
+    const bool is_shown = reception.outcomes[index].is_shown;
+    reception.live_durations.push_back(is_shown ? period.get_length()
+                                                : measure_overlap(period, reception.shown_periods));
+    reception.shown_bytes.push_back(is_shown ? static_cast<double>(capture.size_bytes)
+                                             : measure_shown_bytes(period, camera.substream, substream_outcomes));
   }
   std::ranges::copy(list_periods(camera.main, reception.outcomes, &Outcome::is_shown),
                     std::back_inserter(reception.shown_periods));

@@ -26,6 +26,8 @@ struct Reception {
   // For each captured block of the main stream: its outcome, and how much of it a shown block of either stream covers.
   std::vector<Outcome> outcomes;
   std::vector<Duration> live_durations;
+  // The size of that video: the block's own if it is shown, and otherwise that of the substream which replaces it.
+  std::vector<double> shown_bytes;
   // The capture periods of the shown blocks of both streams.
   std::vector<Period> shown_periods;
 };

@@ -80,6 +80,7 @@ void VideoTotals::add_block(const History& history, const CameraHistory& camera,
   duration += block.capture.duration;
   size_bytes += block_bytes;
   live_duration += reception.live_durations[index];
+  shown_bytes += reception.shown_bytes[index];
   if (block.is_shed) shed_duration += block.capture.duration;
   if (outcome.is_on_time) {
     on_time_duration += block.capture.duration;

@@ -33,6 +33,7 @@ struct VideoTotals {
   double size_bytes = 0;
   double on_time_bytes = 0;
   double viewable_bytes = 0;
+  double shown_bytes = 0;
 
   // Adds the main stream's block at `index`.
   void add_block(const History& history, const CameraHistory& camera, const Reception& reception, std::size_t index);

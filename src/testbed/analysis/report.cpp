@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <fstream>
+#include <functional>
 #include <regex>
 
 #include "testbed/analysis/time_budget.h"
@@ -50,8 +51,8 @@ Json summarize_delivery(const History& history, std::span<const RecordingFigures
   }
   const VideoTotals& totals = recordings.front().totals;
   const VideoTotals watched_totals = compute_watched_totals(history);
-  const auto find_worse_ratio = [&](auto getter) {
-    return find_worse(recordings, [&](const auto& recording) { return (recording.totals.*getter)(); });
+  const auto find_worse_total = [&](auto member) {
+    return find_worse(recordings, [&](const auto& recording) { return std::invoke(member, recording.totals); });
   };
   const auto find_worse_camera = [&](double CameraFigures::*ratio, double fraction) {
     return find_worse(recordings,
@@ -60,12 +61,13 @@ Json summarize_delivery(const History& history, std::span<const RecordingFigures
   return {
       {"blocks_captured", totals.block_count},
       {"captured_mbit_s", compute_mbit_s(totals.size_bytes, history)},
-      {"on_time_ratio", find_worse_ratio(&VideoTotals::get_on_time_ratio)},
-      {"viewable_ratio", find_worse_ratio(&VideoTotals::get_viewable_ratio)},
+      {"shown_mbit_s", compute_mbit_s(find_worse_total(&VideoTotals::shown_bytes), history)},
+      {"on_time_ratio", find_worse_total(&VideoTotals::get_on_time_ratio)},
+      {"viewable_ratio", find_worse_total(&VideoTotals::get_viewable_ratio)},
       {"viewable_ratio_p1", find_worse_camera(&CameraFigures::viewable_ratio, 0.01)},
       {"viewable_ratio_min", find_worse_camera(&CameraFigures::viewable_ratio, 0)},
       {"watched_viewable_ratio", watched_totals.get_viewable_ratio()},
-      {"live_ratio", find_worse_ratio(&VideoTotals::get_live_ratio)},
+      {"live_ratio", find_worse_total(&VideoTotals::get_live_ratio)},
       {"live_ratio_p1", find_worse_camera(&CameraFigures::live_ratio, 0.01)},
       {"watched_live_ratio", watched_totals.get_live_ratio()},
       {"shed_ratio", totals.get_shed_ratio()},
