@@ -1,13 +1,14 @@
 # Bugs 382 to 384: wrong causes and a freeze around gateway faults
 
-Found by [the first audit of the new wired path](../reviews/review-growth-first-audit.md). 383 and 384 are open, and have no test yet.
+Found by [the first audit of the new wired path](../reviews/review-growth-first-audit.md). 384 is open, and has no test yet.
 
 - **382.** Behind a viewer gateway, `watch` reports the blocks that were lost with a radio gateway as `slow_connection`, not
   `gateway_failover`, in three runs of three. **Fixed.** A kill or a pause did not reproduce it in `simulate`; a wired cut of a camera's only gateway did.
   The viewer gateway then fetches cached blocks, which are too old at the viewer, and passed on the source's `slow_connection` as if it meant the
   viewer's line. A client now gives a late block the cause of the stall in which it was captured, and a gateway translates a peer's cause. Tests:
   `ViewerGateway.ViewerDoesNotBlameItsLineForAFaultOfTheSourcesLink`, and a case in `tests/client/vectors.json`.
-- **383.** For a GOP and 2 s after a gateway's restart, `correct_start_cause` turns a true `congestion` into `waiting_for_keyframe`.
+- **383.** For a GOP and 2 s after a gateway's restart, `correct_start_cause` turns a true `congestion` into `waiting_for_keyframe`. **Fixed:** it keeps
+  a congestion that the camera itself has reported. Test: `CameraRecord.KeepsTheCongestionThatACameraReportsToARestartedGateway`.
 - **384.** This scenario showed no picture for 7 s on 19a1097. Each of its three faults is needed. It is now 6 s. The viewer gateway's 3 Mbit/s are
   less than its viewers' 3.6, and each one's minimum window of 128 KiB takes 1.5 s. Dropping every block that would be late behind a slow path's queue made it 6.5 s,
   and lost video in stalls that the deadline allows. Next: start a connection's window from the link's rate.

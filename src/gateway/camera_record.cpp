@@ -99,6 +99,8 @@ GapCause CameraRecord::find_loss_cause(MonotonicTime now, const PeerMonitor& mon
 std::optional<GapCause> CameraRecord::correct_start_cause(MonotonicTime now, std::optional<GapCause> cause,
                                                           MonotonicTime decode_time) const {
   if (cause != GapCause::kRadioLoss && cause != GapCause::kCongestion) return cause;
+  // The camera itself has reported it.
+  if (cause == GapCause::kCongestion && now - congestion_time < kCongestionMemory) return cause;
   const Duration gop_duration = status ? status->status.gop_duration : 0us;
   const bool is_starting = gop_duration > 0us ? now < start_time + gop_duration + kLiveDeadline
                                               : now < start_time + kAssumedGopDuration && decode_time < start_time;

@@ -1,6 +1,7 @@
 // What gateways report while video resumes after a restart, with the real radio side and an idle mesh.
 #include <gmock/gmock.h>
 
+#include "gateway/camera_record.h"
 #include "gateway/gateway.h"
 #include "scenarios/scenario_run.h"
 #include "testbed/model/run_outputs.h"
@@ -72,6 +73,19 @@ const auto kBlamesTheMesh = ::testing::Contains(::testing::AnyOf("radio_loss", "
 TEST_P(RestartCause, RestartedCamerasBlameNoRadio) {
   const std::vector<NodeId> cameras{{Role::kCamera, 0}, {Role::kCamera, 1}, {Role::kCamera, 2}, {Role::kCamera, 3}};
   EXPECT_THAT(collect_causes(cameras), ::testing::Not(kBlamesTheMesh));
+}
+
+TEST(CameraRecord, KeepsTheCongestionThatACameraReportsToARestartedGateway) {
+  const MonotonicTime now{100s};
+  CameraRecord record;
+  StatusReport report;
+  report.arrival_time = now;
+  report.status.gop_duration = 2s;
+  record.merge_status(report);
+  EXPECT_EQ(record.correct_start_cause(now, GapCause::kCongestion, kDistantPast), GapCause::kWaitingForKeyframe);
+  report.status.pause_cause = GapCause::kCongestion;
+  record.merge_status(report);
+  EXPECT_EQ(record.correct_start_cause(now, GapCause::kCongestion, kDistantPast), GapCause::kCongestion);
 }
 
 TEST_P(RestartCause, RestartedGatewaysBlameNoRadio) {
