@@ -6,16 +6,15 @@
 namespace ridgeline {
 namespace {
 
-// The floor as a share of the bitrate: while no video is shed, and otherwise. Below the last value, the gateway would
-// abandon a block between two of its symbols.
+// The floor as a share of the bitrate. In a shortage, backfill displaces as much live video as it saves, so the floor
+// is the second value, below which the gateway would abandon a block between two of its symbols.
 constexpr double kFullFloorShare = 0.08;
-constexpr double kFloorShare = 0.01;
 constexpr double kMinBytesPerSecond = 1000;
 // The floor of a shortage starts after this long, and the full one grows over it, so that neither prolongs a brief one.
 constexpr double kFloorDelaySeconds = 10;
 // All cameras of a route start at once after an outage, so they start at this share of their bitrate, or at the second.
-constexpr double kInitialShare = 0.3;
-constexpr double kMinInitialBytesPerSecond = 20'000;
+constexpr double kInitialShare = 0.15;
+constexpr double kMinInitialBytesPerSecond = 10'000;
 // After a longer pause, the rate returns to the initial one with the second time constant.
 constexpr double kMaxIdleSeconds = 1;
 constexpr double kIdleMemorySeconds = 5;
@@ -39,17 +38,13 @@ constexpr double kMaxQueuelessLoad = 0.25;
 constexpr double kProbePerSecond = 0.35;
 constexpr double kProbeRampSeconds = 2;
 
-double compute_min_rate(const BackfillRateController::Inputs& inputs) {
-  return std::max(kMinBytesPerSecond, kFloorShare * inputs.main_bytes_per_second);
-}
-
 }  // namespace
 
 double BackfillRateController::compute_floor(const Inputs& inputs) const {
-  if (inputs.is_shedding) return shed_s_ > kFloorDelaySeconds ? compute_min_rate(inputs) : 0;
+  if (inputs.is_shedding) return shed_s_ > kFloorDelaySeconds ? kMinBytesPerSecond : 0;
   const double full_floor =
       std::min(1.0, unshed_s_ / kFloorDelaySeconds) * kFullFloorShare * inputs.main_bytes_per_second;
-  return std::max(compute_min_rate(inputs), std::min(full_floor, inputs.max_bytes_per_second.value_or(full_floor)));
+  return std::max(kMinBytesPerSecond, std::min(full_floor, inputs.max_bytes_per_second.value_or(full_floor)));
 }
 
 double BackfillRateController::update_rate(double elapsed_s, const Inputs& inputs) {
@@ -76,7 +71,7 @@ double BackfillRateController::update_rate(double elapsed_s, const Inputs& input
                                   kProbePerSecond * std::min(1.0, queueless_s_ / kProbeRampSeconds)));
   }
   const double saved_rate = saved_bytes_ / kSavedMemorySeconds;
-  rate = std::clamp(rate, compute_min_rate(inputs), std::max(initial_rate, kMaxRateOverSaved * saved_rate));
+  rate = std::clamp(rate, kMinBytesPerSecond, std::max(initial_rate, kMaxRateOverSaved * saved_rate));
   // The proportional term ends the backfill at twice the target.
   const double spare_rate = inputs.is_shedding ? 0 : rate * std::max(0.0, 1 - load / 2);
   return std::max(std::min(spare_rate, inputs.max_bytes_per_second.value_or(spare_rate)), compute_floor(inputs));

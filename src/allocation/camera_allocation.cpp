@@ -128,7 +128,8 @@ void CameraAllocation::update_main_share(MonotonicTime now, const Inputs& inputs
 }
 
 void CameraAllocation::update_spare_capacity(double elapsed_s, const Inputs& inputs) {
-  const bool is_shedding = allocation_.main_share < 1;
+  // A watched camera keeps its share in a shortage, but its backfill would displace the others' live video.
+  const bool is_shedding = allocation_.main_share < 1 || grant_.shortage > 0;
   const double live_delay_s =
       std::max(estimate_queue_delay_s(inputs, to_seconds(inputs.total_delay), compute_standing_delay_s(inputs)),
                get_cpu_queue_delay_s(inputs));

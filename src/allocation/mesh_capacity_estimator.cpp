@@ -42,6 +42,11 @@ constexpr double kMaxBlindProbePerSecond = 0.02;
 constexpr double kProbePerGrowth = 6;
 constexpr double kMinGrowth = 1;
 constexpr double kBusyRateMemorySeconds = 2;
+// If the last hops were this busy behind the queue, the capacity is at least the second value times the rate at which
+// they would be as busy again. That follows returning airtime at once. Half-duplex radios collapse at a lower rate than
+// their utilization suggests, and the margin keeps them out of this rule.
+constexpr double kMinBottleneckUtilization = 0.5;
+constexpr double kExtrapolationShare = 0.75;
 // Beyond this, the estimate has no effect and grows stale.
 constexpr double kMaxCapacityOverDemand = 1.5;
 
@@ -57,6 +62,7 @@ double select_quantile_s(std::vector<Duration>& delays, double share) {
 void MeshCapacityEstimator::add_sample(Sample sample) {
   const double elapsed_s = sample.elapsed_s;
   const double rate = sample.received_rate;
+  const double utilization = sample.last_hop_utilization;
   const double high_delay_s = select_quantile_s(sample.queue_delays, kDelayQuantile);
   const double delay_s =
       std::min(high_delay_s, kMaxDelayOverShared * select_quantile_s(sample.queue_delays, kMaxBypassShare));
@@ -70,14 +76,21 @@ void MeshCapacityEstimator::add_sample(Sample sample) {
     const double efficiency = get_capacity() / rate;
     efficiency_ = efficiency > kMaxEfficiency ? kInitialEfficiency : efficiency;
     saturated_rate_ = busy_rate_ = rate;
+    busy_utilization_ = utilization;
   } else if (is_overloaded_) {
     // Once the queue drains, the cameras have overreacted, and the received rate soon falls below the capacity.
     saturated_rate_ = delay_s > peak_delay_s_ ? rate : std::max(rate, saturated_rate_);
   }
   if (is_overloaded_) efficiency_ *= std::exp(-kDecreasePerPeakSecond * std::max(0.0, delay_s - peak_delay_s_));
   peak_delay_s_ = is_overloaded_ ? std::max(peak_delay_s_, delay_s) : 0;
-  if (delay_s > target_s / 2) busy_rate_ = std::lerp(rate, busy_rate_, std::exp(-elapsed_s / kBusyRateMemorySeconds));
   if (std::isinf(saturated_rate_)) return;
+  if (delay_s > target_s / 2) {
+    const double decay = std::exp(-elapsed_s / kBusyRateMemorySeconds);
+    busy_rate_ = std::lerp(rate, busy_rate_, decay);
+    busy_utilization_ = std::lerp(utilization, busy_utilization_, decay);
+  } else if (busy_utilization_ > kMinBottleneckUtilization && utilization > 0) {
+    efficiency_ = std::max(efficiency_, kExtrapolationShare * rate * busy_utilization_ / utilization / saturated_rate_);
+  }
 
   const double max_probe = kMaxBlindProbePerSecond + kProbePerGrowth * std::max(0.0, rate / busy_rate_ - kMinGrowth);
   const double probe =

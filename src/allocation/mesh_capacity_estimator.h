@@ -21,6 +21,8 @@ class MeshCapacityEstimator {
     std::vector<Duration> queue_delays;
     // With backfill, which yields its airtime to live video.
     double received_rate = 0;
+    // The mean busy share of the gateway's neighbors.
+    double last_hop_utilization = 0;
     // What the cameras send at the least and at the most.
     double min_demand = 0;
     double max_demand = 0;
@@ -33,8 +35,9 @@ class MeshCapacityEstimator {
  private:
   // What arrived in the last overload.
   double saturated_rate_ = std::numeric_limits<double>::infinity();
-  // What arrives on average while there is a queue.
+  // The means of Sample::received_rate and last_hop_utilization while there is a queue.
   double busy_rate_ = 0;
+  double busy_utilization_ = 0;
   // The integrator's state.
   double efficiency_ = 1;
   // The integral of the delay beyond the overload threshold, since it last exceeded that.

@@ -57,7 +57,7 @@ double RateAllocator::RateMeter::update_rate(double elapsed_s) {
   return bytes_per_second_;
 }
 
-void RateAllocator::update_grant(MonotonicTime now) {
+void RateAllocator::update_grant(MonotonicTime now, double last_hop_utilization) {
   std::erase_if(cameras_, [&](const auto& entry) { return now - entry.second.status_time > kDemandLifetime; });
   const double elapsed_s = to_seconds(now - std::exchange(update_time_, now));
   const double live_rate = live_rate_.update_rate(elapsed_s);
@@ -66,6 +66,7 @@ void RateAllocator::update_grant(MonotonicTime now) {
     mesh_.add_sample({.elapsed_s = std::min(elapsed_s, 1.0),
                       .queue_delays = list_queue_delays(),
                       .received_rate = live_rate + backfill_rate_.update_rate(elapsed_s),
+                      .last_hop_utilization = last_hop_utilization,
                       .min_demand = sum_live_rates(RateGrant::kMaxShortage),
                       .max_demand = demand});
   }

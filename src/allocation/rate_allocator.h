@@ -31,8 +31,8 @@ class RateAllocator {
   void record_backfill_bytes(std::size_t size_bytes) { backfill_rate_.add_bytes(size_bytes); }
   // Empty for no limit.
   void set_wired_capacity(std::optional<DataRate> capacity) { wired_capacity_ = capacity; }
-  // Call a few times per second.
-  void update_grant(MonotonicTime now);
+  // Call a few times per second, with the mean busy share of the gateway's neighbors.
+  void update_grant(MonotonicTime now, double last_hop_utilization);
 
   [[nodiscard]] const RateGrant& get_grant() const { return grant_; }
 

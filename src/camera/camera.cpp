@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kMinPauseSpacing = 1s;
 // A typical share of the main stream's bytes, for the refresh keyframes of a camera without a substream.
 constexpr double kKeyframeShare = 0.25;
-// Below this share of spare capacity, a substream that may be needless would displace main video.
-constexpr double kMinAnticipationSpareShare = 0.9;
 
 class Camera final : public Node {
  public:
@@ -199,15 +197,12 @@ class Camera final : public Node {
   // Empty if the substream is not needed.
   std::optional<MonotonicTime> find_substream_start_time(MonotonicTime now) {
     const std::optional<MonotonicTime> break_time = main_stream_.find_break_time(now);
-    const bool is_needed = substream_trigger_.update(
-        now, {.has_break = break_time.has_value(),
-              .has_overdue_block = main_stream_.sender.has_overdue_block(now),
-              // Without link retries, a lost confirmation is the usual cause, and predicts no loss.
-              .may_anticipate_loss =
-                  has_reliable_feedback_ && uplink_.allocation.get_spare_share() > kMinAnticipationSpareShare,
-              .is_requested = uplink_.gateway_client.is_substream_requested(now),
-              .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
-              .gop_start_time = main_stream_.capture.get_gop_start_time()});
+    const bool is_needed =
+        substream_trigger_.update(now, {.has_break = break_time.has_value(),
+                                        .has_overdue_block = main_stream_.sender.has_overdue_block(now),
+                                        .is_requested = uplink_.gateway_client.is_substream_requested(now),
+                                        .gop_duration = main_stream_.capture.get_builder().get_gop_duration(),
+                                        .gop_start_time = main_stream_.capture.get_gop_start_time()});
     return is_substream_enabled_ && is_needed ? std::optional(break_time.value_or(now)) : std::nullopt;
   }
 

@@ -1,5 +1,7 @@
 #include "camera/gateway_client.h"
 
+#include "mesh/standing_queue.h"
+
 namespace ridgeline {
 namespace {
 
@@ -24,17 +26,21 @@ constexpr Duration kRouteTimeout = 1s;
 // The unit is the nearest gateway's distance, so that the prices' noise causes no detour on a small map.
 constexpr double kSurchargeWeight = 1.1;
 constexpr double kSurchargeScaleM = 3000;
-constexpr double kDelayWeight = 3;
+constexpr double kDelayWeight = 2;
 constexpr Duration kDelayScale = 300ms;
-constexpr double kPeakLoadDecaySeconds = 8;
-// While the primary's load falls, enough cameras have left. Its cost is then lower by this share of the fall.
-constexpr double kFallingLoadCredit = 0.3;
+// A queue grows by the excess of its load, so its trend shows how many cameras must leave a second before its length
+// does, and also when enough have left. The delay is extrapolated by the product of these.
+constexpr double kTrendMemorySeconds = 0.7;
+constexpr double kTrendWeight = 4;
+constexpr double kPeakLoadDecaySeconds = 4;
 constexpr double kSwitchMarginM = 3000;
 // The share of the cameras that move at once approaches the first value, with the gain in units of the second. As many
 // again follow in each such interval. Faster moves overload the other gateway before its price is known.
-constexpr double kMaxSwitchShare = 0.5;
-constexpr double kSwitchGainScaleM = 45'000;
-constexpr double kSwitchIntervalSeconds = 4;
+constexpr double kMaxSwitchShare = 0.8;
+constexpr double kSwitchGainScaleM = 70'000;
+constexpr double kSwitchIntervalSeconds = 6;
+// A route whose surcharge is this multiple of its distance has little capacity to spare, and takes half of that share.
+constexpr double kBusySurchargeRatio = 1.3;
 // The first gateway to answer need not be the nearest, so a camera that has just started moves sooner.
 constexpr std::uint64_t kStartupStatusCount = 16;
 constexpr double kMinStartupGainM = 1000;
@@ -49,12 +55,23 @@ constexpr double kArchivePenaltyM = 250'000;
 constexpr Duration kMinQuorumDisagreement = 2s;
 constexpr double kSilentGatewayPenaltyM = 1e6;
 
-double compute_load(const Route& route) {
-  return kSurchargeWeight * std::log1p(route.congestion_surcharge_m / kSurchargeScaleM) +
-         kDelayWeight * std::log1p(to_seconds(route.price) / to_seconds(kDelayScale));
+double compute_switch_share(const Route& target, double gain_m) {
+  const double busy_ratio = target.congestion_surcharge_m / (kBusySurchargeRatio * std::max(1U, target.distance_m));
+  return -kMaxSwitchShare * std::expm1(-std::max(0.0, gain_m - kSwitchMarginM) / kSwitchGainScaleM) /
+         (1 + busy_ratio * busy_ratio);
 }
 
 }  // namespace
+
+void GatewayClient::RouteLoad::update(const Route& route, Duration elapsed) {
+  const double standing_delay_s = route.shortage.live * to_seconds(kDelayPerShortageLevel);
+  mean_standing_delay_s =
+      std::lerp(standing_delay_s, mean_standing_delay_s, std::exp(-to_seconds(elapsed) / kTrendMemorySeconds));
+  const double delay_s = to_seconds(route.price) + kTrendWeight * (standing_delay_s - mean_standing_delay_s);
+  value = kSurchargeWeight * std::log1p(route.congestion_surcharge_m / kSurchargeScaleM) +
+          kDelayWeight * std::log1p(std::max(0.0, delay_s) / to_seconds(kDelayScale));
+  peak = std::max(value, std::lerp(value, peak, std::exp(-to_seconds(elapsed) / kPeakLoadDecaySeconds)));
+}
 
 GatewayClient::GatewayClient(const NodeContext& context, const Key& camera_key, const ProtocolOptions& options,
                              MeshNode& mesh)
@@ -171,14 +188,11 @@ double GatewayClient::compute_unloaded_cost_m(const Route& route) const {
 }
 
 GatewayClient::Choice GatewayClient::find_best_gateway(Duration elapsed) {
-  const double peak_decay = std::exp(-to_seconds(elapsed) / kPeakLoadDecaySeconds);
   const RoutingTable::Routes& routes = mesh_.get_routing_table().get_routes();
   double min_unloaded_cost_m = HUGE_VAL;
   for (const Route& route : routes) {
     if (!route.is_reachable()) continue;
-    const double load = compute_load(route);
-    double& peak_load = contacts_[route.gateway].peak_load;
-    peak_load = std::max(load, std::lerp(load, peak_load, peak_decay));
+    contacts_[route.gateway].load.update(route, elapsed);
     min_unloaded_cost_m = std::min(min_unloaded_cost_m, compute_unloaded_cost_m(route));
   }
 
@@ -191,13 +205,9 @@ GatewayClient::Choice GatewayClient::find_best_gateway(Duration elapsed) {
     if (!route.is_reachable()) continue;
     double cost_m = compute_unloaded_cost_m(route);
     if (cost_m > min_unloaded_cost_m + kImmediateSwitchMarginM) continue;
-    const double peak_load = contacts_.at(route.gateway).peak_load;
-    if (route.gateway == primary_) {
-      const double load = compute_load(route);
-      primary_cost_m = cost_m += unit_m * (load - kFallingLoadCredit * (peak_load - load));
-    } else {
-      cost_m += unit_m * peak_load;
-    }
+    const RouteLoad& load = contacts_.at(route.gateway).load;
+    cost_m += unit_m * (route.gateway == primary_ ? load.value : load.peak);
+    if (route.gateway == primary_) primary_cost_m = cost_m;
     if (cost_m < best_cost_m) {
       best = &route;
       best_cost_m = cost_m;
@@ -216,7 +226,7 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   const bool is_forced = std::isinf(gain_m);
   const bool is_starting = status_counter_ < kStartupStatusCount;
   const bool is_returning = best->gateway == failed_primary_ && gain_m > 0;
-  const double share = -kMaxSwitchShare * std::expm1(-std::max(0.0, gain_m - kSwitchMarginM) / kSwitchGainScaleM);
+  const double share = compute_switch_share(*best, gain_m);
   const bool is_nearer = gain_m > 0 && best->distance_m + kMinStartupGainM < get_route().distance_m;
   const double switch_rate = share / kSwitchIntervalSeconds + (is_returning ? 1 / kMaxReturnSeconds : 0);
   // A uniform threshold spreads the cameras as independent draws would, but bounds each one's wait.
@@ -230,7 +240,7 @@ void GatewayClient::select_primary(MonotonicTime now, Duration elapsed) {
   } else if (!failed_primary_ && is_forced && !is_starting) {
     failed_primary_ = primary_;
     // It will come back without load.
-    if (primary_) contacts_[*primary_].peak_load = 0;
+    if (primary_) contacts_[*primary_].load = {};
   }
   primary_ = best->gateway;
   contacts_[*primary_].primary_time = now;

@@ -43,6 +43,16 @@ class GatewayClient {
   [[nodiscard]] bool is_substream_requested(MonotonicTime now) const { return now < substream_requested_until_; }
 
  private:
+  // What a route's surcharge and delay add to its cost, in units of the nearest gateway's distance.
+  struct RouteLoad {
+    double value = 0;
+    // A loaded gateway looks idle between bursts of synchronized keyframes.
+    double peak = 0;
+    double mean_standing_delay_s = 0;
+
+    void update(const Route& route, Duration elapsed);
+  };
+
   struct Contact {
     std::optional<ClockEcho> echo;
     std::uint64_t feedback_counter = 0;
@@ -53,8 +63,7 @@ class GatewayClient {
     // The first and the last feedback with that value.
     MonotonicTime quorum_change_time = kDistantPast;
     MonotonicTime feedback_time = kDistantPast;
-    // The recent peak of the route's load. A loaded gateway looks idle between bursts of synchronized keyframes.
-    double peak_load = 0;
+    RouteLoad load;
     MonotonicTime status_time = kDistantPast;
     MonotonicTime primary_time = kDistantPast;
   };

@@ -25,10 +25,7 @@ void MainStream::send_unsent_blocks(MonotonicTime now) {
   if (now - unsent_blocks_->front().header.capture_time > kMaxCatchUpAge) return unsent_blocks_.reset();
   const SendScheduler& scheduler = uplink_.scheduler;
   if (store_.get_epoch() == 0 || !uplink_.gateway_client.is_connected() || scheduler.is_congested()) return;
-  const Duration gop_duration = capture.get_builder().get_gop_duration();
-  const Duration keyframe_wait =
-      gop_duration > 0us ? unsent_blocks_->front().header.capture_time + gop_duration - now : Duration::max();
-  if (!scheduler.is_catch_up_needed(keyframe_wait)) return unsent_blocks_.reset();
+  if (scheduler.has_substream()) return unsent_blocks_.reset();
   uplink_.scheduler.record_catch_up(now);
   for (Block& block : *unsent_blocks_) {
     if (block.header.id.epoch == 0) store_.label_pending_block(block);

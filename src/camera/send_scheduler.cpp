@@ -45,8 +45,8 @@ constexpr Duration kMinKeyframeInterval = 900ms;
 // Once essential keyframes have failed for this long, their interval doubles up to the second duration.
 constexpr Duration kMaxUnconfirmedDuration = 9500ms;
 constexpr Duration kMaxKeyframeInterval = 30s;
-// A shorter wait leaves 2 s of kMaxPictureAge for rerouting and for the keyframe's arrival.
-constexpr Duration kMinCatchUpKeyframeWait = 3s;
+// A shorter GOP leaves 2 s of kMaxPictureAge for rerouting and for the keyframe's arrival.
+constexpr Duration kMaxShortGopDuration = 3s;
 // A catch-up's burst has raised the route's price by then, and its blocks have been confirmed on a route with room.
 constexpr Duration kCatchUpDuration = 2s;
 
@@ -129,10 +129,13 @@ std::optional<SendJob> SendScheduler::admit_main_frame(MonotonicTime now, Monoto
 std::optional<SendJob> SendScheduler::admit_refresh_keyframe(MonotonicTime now, MonotonicTime capture_time) {
   if (has_substream()) return std::nullopt;
   const Duration picture_age = now - conditions_.picture_time;
-  if (picture_age <= kStalePictureAge || now - refresh_keyframe_time_ < kMinKeyframeInterval) return std::nullopt;
-  // Otherwise the blocks are probably only queued, and a keyframe that overtook them would discard them.
-  const bool is_frozen = is_shedding_ || picture_age > kFrozenPictureAge;
-  if (picture_age + conditions_.gop_duration <= (is_frozen ? kMaxPictureAge / 2 : kMaxPictureAge)) return std::nullopt;
+  // Until the picture is frozen, its blocks are probably only queued, and a keyframe that overtook them would discard
+  // them.
+  if (picture_age <= (is_shedding_ ? kStalePictureAge : kFrozenPictureAge) ||
+      picture_age + conditions_.gop_duration <= kMaxPictureAge / 2 ||
+      now - refresh_keyframe_time_ < kMinKeyframeInterval) {
+    return std::nullopt;
+  }
   if (conditions_.picture_time > first_attempt_time_ || !conditions_.is_connected) first_attempt_time_ = kNever;
   first_attempt_time_ = std::min(first_attempt_time_, now);
   refresh_keyframe_time_ = now;
@@ -186,16 +189,11 @@ bool SendScheduler::may_repair(const SendJob& job, bool is_small) const {
 }
 
 bool SendScheduler::has_long_gop() const {
-  return !has_substream() && (conditions_.gop_duration == 0us || conditions_.gop_duration > kMinCatchUpKeyframeWait);
+  return !has_substream() && (conditions_.gop_duration == 0us || conditions_.gop_duration > kMaxShortGopDuration);
 }
 
 bool SendScheduler::may_resend_confirmed_blocks() const {
   return conditions_.gop_duration == 0us || conditions_.gop_duration > kMaxFreeze;
-}
-
-// Without reliable feedback the burst and its repair symbols can make a busy route's cameras shed.
-bool SendScheduler::is_catch_up_needed(Duration keyframe_wait) const {
-  return !has_substream() && (has_reliable_feedback_ || keyframe_wait >= kMinCatchUpKeyframeWait);
 }
 
 void SendScheduler::record_catch_up(MonotonicTime now) {

@@ -87,8 +87,6 @@ class SendScheduler {
   [[nodiscard]] bool has_long_gop() const;
   // Every camera of a gateway resends at once, so this holds only where the next keyframe could come too late.
   [[nodiscard]] bool may_resend_confirmed_blocks() const;
-  // Whether to send the blocks that an outage has skipped, if viewers would otherwise wait for `keyframe_wait`.
-  [[nodiscard]] bool is_catch_up_needed(Duration keyframe_wait) const;
   void record_catch_up(MonotonicTime now);
   // With limited link retries, the route may still have the queue that a catch-up has caused.
   [[nodiscard]] bool is_draining_catch_up() const;

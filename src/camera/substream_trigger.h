@@ -14,8 +14,6 @@ class SubstreamTrigger {
     bool has_break = false;
     // A block of the main stream has not been confirmed in time.
     bool has_overdue_block = false;
-    // The next loss would be detected almost too late, and the route has airtime for a substream that may be needless.
-    bool may_anticipate_loss = false;
     // A viewer wants the substream even while the main stream arrives.
     bool is_requested = false;
     Duration gop_duration{};
@@ -26,21 +24,17 @@ class SubstreamTrigger {
   bool update(MonotonicTime now, const Conditions& conditions) {
     const bool had_break = std::exchange(has_break_, conditions.has_break);
     if (conditions.has_overdue_block || (has_break_ && !had_break)) interruption_time_ = now;
-    if (conditions.has_overdue_block) overdue_time_ = now;
     // A player repeats no time, so it returns only at a main keyframe that was captured after its change.
     const bool is_keyframe_awaited =
         conditions.gop_duration > kMaxFreeze && conditions.gop_start_time < interruption_time_ + kMaxStreamChangeDelay;
-    return has_break_ || is_keyframe_awaited || conditions.is_requested ||
-           (conditions.may_anticipate_loss && now - overdue_time_ < kHoldDuration);
+    return has_break_ || is_keyframe_awaited || conditions.is_requested;
   }
 
  private:
-  static constexpr Duration kHoldDuration = 10s;
   // A player changes to the substream within this time of an interruption, at one of the substream's keyframes.
   static constexpr Duration kMaxStreamChangeDelay = 3s;
 
   bool has_break_ = false;
-  MonotonicTime overdue_time_ = kDistantPast;
   // When the main stream last broke or had an overdue block, after which players may change to the substream.
   MonotonicTime interruption_time_ = kDistantPast;
 };

@@ -197,7 +197,10 @@ Advertisement MeshNode::make_advertisement(MonotonicTime now, const Neighbor* re
   // Nothing is routed through a camera.
   if (self_.role == Role::kCamera) return {};
   const RoutingTable::Routes& routes = routing_table_.get_routes();
-  Advertisement result{get_queue_delay(now), {routes.begin(), routes.end()}, prices_.compute_reception_price(receiver)};
+  Advertisement result{get_queue_delay(now),
+                       {routes.begin(), routes.end()},
+                       prices_.compute_reception_price(receiver),
+                       static_cast<float>(load_.get_utilization())};
   if (!is_draining_) return result;
   for (RouteAdvertisement& route : result.routes)
     route.distance_m = std::min(route.distance_m + kDrainPenaltyM, kInfiniteDistance);

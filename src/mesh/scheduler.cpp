@@ -1,6 +1,7 @@
 #include "mesh/scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace ridgeline {
@@ -20,10 +21,11 @@ constexpr Duration kMaxLateVideoAge = 8s;
 constexpr Duration kMaxRepeatedPacketWait = 250ms;
 constexpr Duration kExpiryInterval = 50ms;
 // In a queue that drains by itself, whole bids would make the lowest wait many times as long as the mean, and their
-// blocks late or overtaken. So main video's bids count by this weight, which rises to 1 between these standing delays.
+// blocks late or overtaken. So main video's bids count by this weight, which rises to 1 only as the standing delay
+// nears the one at which some packets must be late: it is a power of their ratio.
 constexpr double kMinBidWeight = 0.05;
-constexpr Duration kMinOverloadDelay = 200ms;
-constexpr Duration kFullOverloadDelay = 500ms;
+constexpr Duration kFullOverloadDelay = 800ms;
+constexpr double kBidWeightExponent = 4;
 // Longer than most fades.
 constexpr Duration kRateSmoothingTime = 300ms;
 
@@ -104,9 +106,8 @@ PacketPointer Scheduler::pop_first(Destination& destination) {
 
 // The caller restores the heaps.
 void Scheduler::update_bid_weight() {
-  const double overload =
-      to_seconds(live_queue_.get_delay() - kMinOverloadDelay) / to_seconds(kFullOverloadDelay - kMinOverloadDelay);
-  const double weight = std::clamp(overload, kMinBidWeight, 1.0);
+  const double overload = to_seconds(live_queue_.get_delay()) / to_seconds(kFullOverloadDelay);
+  const double weight = std::clamp(std::pow(overload, kBidWeightExponent), kMinBidWeight, 1.0);
   if (std::exchange(bid_weight_, weight) == weight) return;
   for (Destination& destination : destinations_) {
     for (Entry& entry : destination.heap) entry.rank = compute_rank(*entry.packet, entry.push_time, weight);

@@ -17,6 +17,7 @@ constexpr unsigned kHasWholeTime = 8;
 constexpr unsigned kDeferredSpanCode = std::bit_width(kAckWindowSize);
 // The unit of queue delays and prices.
 constexpr Duration kDelayUnit = 250us;
+constexpr float kUtilizationUnit = 1.0F / 255;
 constexpr float kShortageUnit = ShortageLevels::kMax / 4096;
 // Prices span orders of magnitude, so frames carry log(1 + value / scale), in these steps.
 constexpr float kSurchargeScaleM = 1000;
@@ -98,6 +99,7 @@ float read_surcharge(ByteReader& reader) {
 void write_advertisement(ByteWriter& writer, const Advertisement& advertisement) {
   writer.write(quantize_duration(advertisement.queue_delay, kDelayUnit, 13) << 3 | advertisement.routes.size(), 2);
   writer.write(quantize_value(std::log1p(advertisement.reception_price), kReceptionPriceStep, 8), 1);
+  writer.write(quantize_value(advertisement.utilization, kUtilizationUnit, 8), 1);
   for (const RouteAdvertisement& route : advertisement.routes) {
     writer.write(route.gateway, 1);
     writer.write(route.sequence);
@@ -106,7 +108,6 @@ void write_advertisement(ByteWriter& writer, const Advertisement& advertisement)
     writer.write(quantize_duration(route.cpu_delay, 1ms, 8), 1);
     write_surcharge(writer, route.airtime_surcharge_m);
     write_surcharge(writer, route.congestion_surcharge_m);
-    writer.write(std::uint8_t{0});  // Reserved.
     writer.write(quantize_value(route.shortage.live, kShortageUnit, 12) << 12 |
                      quantize_value(route.shortage.backfill, kShortageUnit, 12),
                  3);
@@ -118,6 +119,7 @@ Advertisement read_advertisement(ByteReader& reader) {
   const auto delay_and_count = reader.read<std::uint16_t>();
   Advertisement advertisement{(delay_and_count >> 3) * kDelayUnit};
   advertisement.reception_price = std::expm1(static_cast<float>(reader.read<std::uint8_t>()) * kReceptionPriceStep);
+  advertisement.utilization = static_cast<float>(reader.read<std::uint8_t>()) * kUtilizationUnit;
   const std::size_t route_count = delay_and_count & 7;
   if (reader.require(route_count <= kMaxAdvertisedRoutes)) advertisement.routes.resize(route_count);
   for (RouteAdvertisement& route : advertisement.routes) {
@@ -126,7 +128,6 @@ Advertisement read_advertisement(ByteReader& reader) {
     route.cpu_delay = reader.read<std::uint8_t>() * 1ms;
     route.airtime_surcharge_m = read_surcharge(reader);
     route.congestion_surcharge_m = read_surcharge(reader);
-    reader.read<std::uint8_t>();  // Reserved.
     const auto levels = reader.read<std::uint32_t>(3);
     route.shortage = {static_cast<float>(levels >> 12) * kShortageUnit,
                       static_cast<float>(levels & 0xFFF) * kShortageUnit};

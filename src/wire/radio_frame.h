@@ -139,6 +139,8 @@ struct Advertisement {
   boost::container::static_vector<RouteAdvertisement, kMaxAdvertisedRoutes> routes;
   // The price of sending to this node, as a multiple of the airtime: that of the receiving radio, if it is half duplex.
   float reception_price = 0;
+  // The busy share of this node's busiest radio. It shows a gateway how much capacity its last hops have to spare.
+  float utilization = 0;
 };
 
 // Asks for an ack of the `span` link sequence numbers that end at `sequence`. The span is rounded up to a power of two.

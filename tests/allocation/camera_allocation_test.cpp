@@ -91,8 +91,16 @@ TEST_F(CameraAllocationTest, BackfillExceedsTheBitrateOnlyWhileItIsSaved) {
 
 TEST_F(CameraAllocationTest, BackfillPausesInAShortageAndThenHasItsFloor) {
   EXPECT_EQ(run_for(5s, kStandingQueue).backfill_bytes_per_second, 0);
-  EXPECT_EQ(run_for(10s, kStandingQueue).backfill_bytes_per_second, 2000);
+  EXPECT_EQ(run_for(10s, kStandingQueue).backfill_bytes_per_second, 1000);
   EXPECT_GT(run_for(6s, {}).backfill_bytes_per_second, 50'000);
+}
+
+TEST_F(CameraAllocationTest, AWatchedCamerasBackfillYieldsToTheOthersShortage) {
+  run_for(5s, {.watcher_count = 1});
+  allocation.set_grant(now, {.shortage = 1});
+  const Allocation result = run_for(1s, {.watcher_count = 1});
+  EXPECT_EQ(result.main_share, 1);
+  EXPECT_EQ(result.backfill_bytes_per_second, 0);
 }
 
 TEST_F(CameraAllocationTest, EveryDelayLowersTheSpareShare) {

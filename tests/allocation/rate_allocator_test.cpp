@@ -37,7 +37,7 @@ class RateAllocatorTest : public testing::Test {
       const double served_bytes = std::min(queue_bytes_, capacity * to_seconds(kStep));
       queue_bytes_ = std::min(queue_bytes_ - served_bytes, 1.5 * capacity);
       allocator.record_live_bytes(static_cast<std::size_t>(served_bytes));
-      allocator.update_grant(now_);
+      allocator.update_grant(now_, last_hop_share * served_bytes / (capacity * to_seconds(kStep)));
     }
   }
 
@@ -62,6 +62,8 @@ class RateAllocatorTest : public testing::Test {
   CameraId camera_count = 100;
   CameraId watched_count = 0;
   CameraId bypass_count = 0;
+  // The last hops' utilization over the bottleneck's.
+  double last_hop_share = 0;
   // In measure_mean_share().
   Duration max_delay{};
   Duration mean_delay{};
@@ -108,6 +110,16 @@ TEST_F(RateAllocatorTest, ReleasesTheCamerasSoonAfterTheCapacityReturns) {
   run_for(30s);
   capacity = 1e9;
   run_for(4s);
+  EXPECT_EQ(get_share(), 1);
+}
+
+TEST_F(RateAllocatorTest, ReleasesTheCamerasAtOnceWhenTheLastHopsBecomeIdle) {
+  last_hop_share = 1;
+  capacity = 55 * kMainRate;
+  run_for(30s);
+  EXPECT_NEAR(measure_mean_share(), 0.5, 0.04);
+  capacity *= 4;
+  run_for(600ms);
   EXPECT_EQ(get_share(), 1);
 }
 

@@ -127,6 +127,16 @@ TEST(SendSchedulerTest, EssentialKeyframesBecomeRareWhileNoneIsConfirmed) {
   EXPECT_EQ(essential_count, 2);
 }
 
+TEST(SendSchedulerTest, AKeyframeOvertakesNoBlocksThatAreOnlyQueued) {
+  ScheduledCamera camera;
+  camera.conditions = {.is_connected = true, .gop_duration = 6s};
+  camera.run_gops(2);
+  camera.conditions.picture_time = camera.now - 1s;
+  EXPECT_FALSE(camera.run_gop().at(0).is_essential);
+  camera.conditions.picture_time = camera.now - 2s;
+  EXPECT_TRUE(camera.run_gop().at(0).is_essential);
+}
+
 TEST(SendSchedulerTest, BidsRiseWithWatchers) {
   SendScheduler scheduler({}, 1);
   Bid previous_bid = scheduler.classify_job({}).bid;
@@ -156,13 +166,11 @@ TEST(SendSchedulerTest, RepairsOnlyALittleInCongestionAndNothingWithoutRetransmi
   EXPECT_FALSE(SendScheduler({.switches = {{"repair", "off"}}}, 1).may_repair({}, /*is_small=*/true));
 }
 
-TEST(SubstreamTriggerTest, OutlastsAnOverdueBlockOnlyWithSpareAirtime) {
+TEST(SubstreamTriggerTest, EndsWithTheBreakInAShortGop) {
   const MonotonicTime now{100s};
   SubstreamTrigger trigger;
   EXPECT_TRUE(trigger.update(now, {.has_break = true, .has_overdue_block = true}));
   EXPECT_FALSE(trigger.update(now + 1s, {}));
-  EXPECT_TRUE(trigger.update(now + 9s, {.may_anticipate_loss = true}));
-  EXPECT_FALSE(trigger.update(now + 11s, {.may_anticipate_loss = true}));
 }
 
 TEST(SubstreamTriggerTest, InALongGopOutlastsAKeyframeThatCloselyFollowsAnInterruption) {

@@ -61,6 +61,24 @@ TEST(SchedulerTest, InAStandingQueueAPacketPassesOnlyThoseThatAreOlderByLessThan
   for (const PacketPointer& packet : expected) EXPECT_EQ(scheduler.pop(0), packet);
 }
 
+TEST(SchedulerTest, InAQueueThatMakesNoPacketLateABidPassesNoMuchOlderPacket) {
+  Scheduler scheduler;
+  // Another gateway's packets leave at 50 a second, and need 0.55 s.
+  for (int count = 0; count < 27; ++count) scheduler.push(kNow, make_test_packet({.gateway = 1}));
+  MonotonicTime now = kNow;
+  for (; now < kNow + 1s; now += 20ms) {
+    scheduler.push(now, make_test_packet({.gateway = 1}));
+    scheduler.pop(1);
+    scheduler.record_batch(now, 5 * kBytesPerSecond);
+    scheduler.drop_expired_packets(now);
+  }
+  ASSERT_NEAR(to_milliseconds(scheduler.get_delay()), 550, 30);
+  const PacketPointer older = make_test_packet({}, 400ms);
+  scheduler.push(now, make_test_packet({.priority = Priority::kWatched, .bid = std::chrono::floor<Bid>(1300ms)}));
+  scheduler.push(now, older);
+  EXPECT_EQ(scheduler.pop(0), older);
+}
+
 TEST(SchedulerTest, BidsOrderEssentialVideoWithinItsClass) {
   const std::vector<PacketPointer> expected = {make_test_packet({.kind = PacketKind::kStatus}),
                                                make_test_packet({.priority = Priority::kEssential, .bid = Bid::max()}),

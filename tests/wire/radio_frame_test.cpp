@@ -52,7 +52,8 @@ class RadioFrameTest : public testing::Test {
   Advertisement advertisement{
       30ms,
       {{kMaxGatewayIndex, 8, 12'345, 250ms, 40ms, 1500, 54'000, {1.5F, 99}, 310ms}, {.gateway = 1, .sequence = 3}},
-      20};
+      20,
+      0.8F};
 };
 
 TEST_F(RadioFrameTest, OnlyAShortSpanAllowsADeferredAck) {
@@ -127,6 +128,7 @@ TEST_F(RadioFrameTest, BeaconRoundTrips) {
   EXPECT_EQ(route.shortage.live, 1.5F);
   EXPECT_NEAR(route.shortage.backfill, ShortageLevels::kMax, 0.01);
   EXPECT_NEAR(beacon.advertisement.reception_price, 20, 0.4);
+  EXPECT_NEAR(beacon.advertisement.utilization, 0.8, 0.004);
   EXPECT_EQ(beacon.advertisement.routes[1].distance_m, kInfiniteDistance);
 }
 

@@ -58,7 +58,7 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   MonotonicTime poll(MonotonicTime now) override {
     if (now >= sweep_time_) {
       sweep_time_ = now + kSweepInterval;
-      allocator_.update_grant(now);
+      allocator_.update_grant(now, measure_last_hop_utilization());
       for (auto& [id, camera] : cameras_) {
         promote_camera(now, id, camera);
         probe_silent_route(now, id, camera);
@@ -188,6 +188,18 @@ class MeshCameraReceiver final : public CameraReceiver, private BlockDecoder::Li
   Camera* find_camera(CameraId id) {
     const auto match = cameras_.find(id);
     return match == cameras_.end() ? nullptr : &match->second;
+  }
+
+  // The mean over the relays that have a link to this gateway, or 0 without one.
+  [[nodiscard]] double measure_last_hop_utilization() const {
+    double sum = 0;
+    int relay_count = 0;
+    for (const auto& neighbor : mesh_.get_links().get_neighbors()) {
+      if (neighbor->id.role != Role::kRelay || !neighbor->sender.is_up()) continue;
+      sum += neighbor->advertisement.utilization;
+      ++relay_count;
+    }
+    return sum / std::max(1, relay_count);
   }
 
   void update_early_frames(CameraId id, const Camera& camera) {
