@@ -12,6 +12,8 @@ namespace {
 
 // A late source can pause before each frame, which must not cause a status each time.
 constexpr Duration kMinPauseSpacing = 1s;
+// Without link retries, lost feedback explains a missing confirmation for this long.
+constexpr Duration kMaxFeedbackGap = 1s;
 // A typical share of the main stream's bytes, for the refresh keyframes of a camera without a substream.
 constexpr double kKeyframeShare = 0.25;
 
@@ -166,18 +168,18 @@ class Camera final : public Node {
     const LiveSender& sender = main_stream_.sender;
     // The wait for a route shows no overload.
     const Duration confirmation_wait = std::min(sender.get_confirmation_wait(now), now - outage_time_);
-    uplink_.allocation.update(now,
-                              {.live_delay = to_delay(route.shortage.live),
-                               .backfill_delay = to_delay(route.shortage.backfill),
-                               .cpu_delay = route.cpu_delay,
-                               .total_delay = route.price,
-                               .base_round_trip = route.base_round_trip,
-                               .own_delay = sender.get_confirmation_delay() - route.base_round_trip,
-                               .own_wait = has_reliable_feedback_ ? confirmation_wait - route.base_round_trip : 0us,
-                               .watcher_count = client.get_watcher_count(now),
-                               .main_bytes_per_second = measure_main_bytes_per_second(),
-                               .is_paced = !has_reliable_feedback_,
-                               .is_backfilling = store_.get_backfill().is_sending()});
+    uplink_.allocation.update(
+        now, {.live_delay = to_delay(route.shortage.live),
+              .backfill_delay = to_delay(route.shortage.backfill),
+              .cpu_delay = route.cpu_delay,
+              .total_delay = route.price,
+              .base_round_trip = route.base_round_trip,
+              .own_delay = sender.get_confirmation_delay() - route.base_round_trip,
+              .own_wait = confirmation_wait - route.base_round_trip - (has_reliable_feedback_ ? 0us : kMaxFeedbackGap),
+              .watcher_count = client.get_watcher_count(now),
+              .main_bytes_per_second = measure_main_bytes_per_second(),
+              .is_paced = !has_reliable_feedback_,
+              .is_backfilling = store_.get_backfill().is_sending()});
     uplink_.scheduler.set_conditions(
         now, {.main_share = uplink_.allocation.get().main_share,
               .queue_delay = to_delay(route.shortage.live),

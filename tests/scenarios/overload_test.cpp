@@ -1,5 +1,6 @@
 #include "scenarios/scenario_run.h"
 #include "support/known_bug.h"
+#include "testbed/simulator/campaign.h"
 
 namespace ridgeline {
 namespace {
@@ -100,6 +101,13 @@ TEST(Overload, OfHalfDuplexRadiosWithoutLinkRetriesIsNotTakenForAFade) {
                                  "radio.half_duplex=true", "radio.access_overhead_us=300", "warmup_s=12"},
                                 "longest_freeze_ms"),
             3500);
+}
+
+// None of the watched cameras' blocks is confirmed, so only the wait for a confirmation can make them yield.
+TEST(Overload, ByWatchedCamerasWithoutLinkRetriesFreezesNoPicture) {
+  const ScenarioRun run(generate_uplink_scenario(5100151), {"duration_s=40", "drain_s=2"});
+  EXPECT_GT(run.get_figure("/shed_ratio"), 0.3);
+  EXPECT_LT(run.get_figure("/longest_freeze_ms"), 5000);
 }
 
 TEST(Overload, OfManyCamerasWithoutLinkRetriesDoesNotOscillate) {
