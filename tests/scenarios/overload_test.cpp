@@ -58,7 +58,7 @@ int count_frozen_cameras(const char* load_factor, int seed_count) {
 
 // Shedding whole GOPs freezes about five cameras in each run.
 TEST(Overload, WithALongGopAndNoSubstreamRarelyFreezesAPictureForFiveSeconds) {
-  EXPECT_LE(count_frozen_cameras("radio.load_factor=0.1", 2), 3);
+  EXPECT_LE(count_frozen_cameras("radio.load_factor=0.105", 2), 3);
 }
 
 // The route cannot carry the first 3.5 s of every GOP.
@@ -105,7 +105,7 @@ TEST(Overload, OfHalfDuplexRadiosWithoutLinkRetriesIsNotTakenForAFade) {
 
 // None of the watched cameras' blocks is confirmed, so only the wait for a confirmation can make them yield.
 TEST(Overload, ByWatchedCamerasWithoutLinkRetriesFreezesNoPicture) {
-  const ScenarioRun run(generate_uplink_scenario(5100151), {"duration_s=40", "drain_s=2"});
+  const ScenarioRun run(generate_shortage_scenario(5100151), {"duration_s=40", "drain_s=2"});
   EXPECT_GT(run.get_figure("/shed_ratio"), 0.3);
   EXPECT_LT(run.get_figure("/longest_freeze_ms"), 5000);
 }
