@@ -65,8 +65,17 @@ Campaign seeds 734100 to 734139 pass.
 In `up`, on a quiet 32-core host, one run of the valley each (seed 9277, 12 s) measured the first commit, 3bc71d59, which has neither deferred acks nor coalescing.
 Relays took 17.2 cores instead of 18.4, and a frame 123/256 ms instead of 140/303. Wake-ups fell by only 4%, since a full host already merges them.
 
-Two fifths of the valley that ran at once on an overloaded host both collapsed. In all three such pairs, the one with deferred acks was less viewable: 0.20 to 0.49, against
-0.47 to 0.74. That was not traced. One run each by itself gave 0.999 with them and 0.992 without.
+A fifth of the valley ran in `up` on a busy host, with and without both deferred acks and coalescing, in a build with a trailer on every aggregate.
+They save a tenth of the wake-ups. A gain in CPU time does not show through this noise.
+
+| runs | with | without |
+| --- | --- | --- |
+| Two alternating pairs: wake-ups in thousands per second; relay cores | 62, 66; 3.9, 3.6 | 68, 74; 3.8, 4.3 |
+| Their latencies | 109/248, 98/205 | 104/216, 89/183 |
+| Three alternating pairs on 5 shared cores: viewable | 0.985, 1, 0.995 | 0.990, 0.984, 0.942 |
+| Three pairs at once on an overloaded host, of which one differed only in the acks: viewable | 0.31, 0.20, 0.49 | 0.67, 0.47, 0.74 |
+
+The last row was not traced.
 
 ## What failed
 
