@@ -105,6 +105,8 @@ void NodeAgent::sync_release(MonotonicTime now, const SyncRequest& request) {
   if (revert.serial == config_.running_release_serial && release_.revert_release(revert.reason))
     return schedule_restart(now + kDrainDuration, "to revert the release: " + release_.get_slots().revert_reason);
   if (request.manifest) release_.fetch_release(*request.manifest);
+  // A broken release would revert those files too, and they get no second trial. The node joins a later wave.
+  if (files_.get_status().is_on_trial) return;
   if (release_.activate_release(request.activated_release_serial, read_trial_terms(request)))
     schedule_restart(now + kDrainDuration, "to try the release " + std::to_string(request.activated_release_serial));
 }

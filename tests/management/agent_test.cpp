@@ -320,6 +320,17 @@ TEST_F(AgentTest, PassesOnTheTicketsOfFilesThatItCannotStore) {
   EXPECT_EQ(client.take_new_keys().value_or(NodeKeys{}).mesh.key, Key{'B'});
 }
 
+TEST_F(AgentTest, ABrokenReleaseRevertsNoFiles) {
+  call_node({.manifest = offer_release(5)});
+  run_for(2s);
+  call_node({.files = sign_files(5, {"reload", "B"}), .activated_release_serial = 5});
+  call_node({.activated_release_serial = 5, .confirmed_files_serial = 5});
+  run_for(2 * kRevertTimeout);
+  const NodeStatus status = call_node();
+  EXPECT_EQ(status.release.reverted_serial, 5);
+  EXPECT_EQ(status.files.running_serial, 5);
+}
+
 TEST_F(AgentTest, ConfirmsAReleaseOnlyAfterItsSoak) {
   try_release(5);
   EXPECT_EQ(running_program, make_program(5));
