@@ -96,6 +96,11 @@ Single runs at full size. They predate the last wrong guess above and its two fi
 | Viewable; worst 1% live; saved | 0.9909; 0.9968; 1.0000 | 0.9906; 0.9968; 1.0000 | 0.98; 0.97; 0.998 |
 | Most bytes received, of the image's size | 1.02 | 1.02 | 1.3 |
 
+**Seed 7302 missed two targets.** The rotation never ended, and 16 nodes lacked their final state. The setting now takes 74 to 80 s, against 65 s before, so the rotation overlaps the broken release's canaries.
+A canary with files on trial reverted those too, and files get no second trial. That cause is inferred: the history was not kept, but the chain of `FleetTest`, with a rotation at 28 offsets
+from a broken release, left a node behind in 5. A node now declines a release while it has files on trial, which leaves 2 of 28 ([477](bugs/bug-477-canary-reverts-files-behind-it.md)).
+**Neither seed was run again with that fix.** A step also waits for a canary that has begun to take it, which may be the 112 s of seed 7301.
+
 ## Stricter tests
 
 - The checker no longer counts a restarting or broken node as down, so a rollout that freezes a picture for 5 s is a `slow_reroute`.
