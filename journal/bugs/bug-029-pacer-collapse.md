@@ -73,3 +73,5 @@ of the chosen 32, 0.52 to 0.61 was viewable, against 0.63 to 0.64 with the pacer
 
 **Since the [link model](../link-model.md),** a link's rate no longer comes from delays. The three columns are 0.96, 0.96 and 0.76, on 12, 4 and
 12 fresh seeds. The worst seed is still under 0.95. The two `LinkJitter.Delays…` tests hold the expected failures, and `PacerRecoveryTest` is `RateRecoveryTest`.
+
+**Since the [changes to block delivery](../block-delivery.md),** the first column is 0.978 on eight fresh seeds and at least 0.967, so its test is an ordinary one. The last is 0.95, and at least 0.89.

@@ -1,4 +1,4 @@
-# Bug 217: long fades on a 5 Mbit/s radio made a camera shed (partly open)
+# Bug 217: long fades on a 5 Mbit/s radio made a camera shed
 
 - **Found by** a model that tested the core. A variant of [bug 36](bug-036-decode-ratio-in-long-fades.md).
 - **Symptom.** Without link retries, a 400 kbit/s camera decoded 48 to 85% of its captured blocks in fades of 250 ms, although the route had 2.4 Mbit/s on
@@ -27,9 +27,11 @@ Resuming faster whenever the price was low made an overloaded route's cameras re
 
 **Tests.** `Coding.DecodesInLongFadesOnARadioWithLittleSpareAirtime`, and those of `RateControllerTest`, `RedundancyControllerTest` and `BlockAssemblerTest`.
 
-**Open.** The first of these holds the expected failure: one of its 12 seeds sheds one GOP. In the traced runs, a series of fades left a backlog of several
+**What then remained.** One of the first test's 12 seeds shed one GOP. In the traced runs, a series of fades left a backlog of several
 seconds, which then kept the radios busy. That looks like overload to the camera, and to relays, which expire video. So 8 of the 72 runs of 180 blocks decode only 96 to 98.9%.
 
 **Cost.** A bottleneck that utilization does not show can cause shedding 8 s later. A camera that stops sending gets its last reports up to 6 s later.
 
 That delay froze pictures on half-duplex radios. [Bug 302's fix](bug-302-half-duplex-overload-is-taken-for-fade.md) raised the share shed to a mean of 0.047, and at most 0.38.
+
+**Fixed** in the relays, which [report no shortage for a fade's backlog](../block-delivery.md). 24 fresh seeds shed nothing, and one of their blocks did not decode.

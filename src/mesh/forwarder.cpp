@@ -12,6 +12,10 @@ constexpr Duration kBlockedRetryInterval = 20ms;
 constexpr Duration kCongestionMarkDuration = 500ms;
 constexpr double kMaxSpareUtilization = 0.8;
 constexpr Duration kMaxCoalescingPrice = 15ms;
+// The backlog of a shorter fade drains before it counts as a standing queue.
+constexpr Duration kMinLongFade = 80ms;
+// A queue that has not been empty for longer exceeds what its link carries between the fades.
+constexpr Duration kMaxFadeBacklogDuration = 8s;
 // With rarer beacons, a link would stay down long after its radio has recovered.
 constexpr Duration kMaxNodeDelay = 100ms;
 
@@ -65,8 +69,10 @@ void Forwarder::handle_timeouts(MonotonicTime now) {
   links_.begin_batch(now, route ? route->price : 0us, cpu_delay);
   enqueue_retries(now);
   // Without retries, video waits out fades. Where airtime and CPU time are spare, sending it late delays nothing.
-  const bool has_spare_capacity = load_.get_utilization() < kMaxSpareUtilization && cpu_delay == 0us;
-  scheduler_.drop_expired_packets(now, /*keeps_late_video=*/link_retry_limit_ == 0 && has_spare_capacity);
+  const bool waits_out_fades = link_retry_limit_ == 0 && cpu_delay == 0us;
+  scheduler_.drop_expired_packets(now, waits_out_fades && load_.get_utilization() < kMaxSpareUtilization);
+  has_fade_backlog_ = waits_out_fades && load_.get_lasting_utilization() < kMaxSpareUtilization &&
+                      fade_time_ != kNever && now - fade_time_ < kMaxFadeBacklogDuration;
 }
 
 void Forwarder::begin_batch(MonotonicTime now) { is_ready_ |= links_.send_acks(now); }
@@ -84,7 +90,10 @@ MonotonicTime Forwarder::finish_batch(MonotonicTime now) {
     has_sent = std::ranges::any_of(scheduler_.list_gateways(), [&](GatewayId id) { return send_to_next_hop(now, id); });
   }
   is_ready_ &= !scheduler_.empty();
-  if (scheduler_.empty()) coalescer_.record_empty_queue(now);
+  if (scheduler_.empty()) {
+    coalescer_.record_empty_queue(now);
+    fade_time_ = kNever;
+  }
   const ChannelScheduler& channel = links_.get_busiest_channel();
   if (is_sending && channel.is_open())
     scheduler_.record_batch(now,
@@ -165,6 +174,7 @@ bool Forwarder::send_to_next_hop(MonotonicTime now, GatewayId gateway) {
   const Router::NextHop hop = router_.draw_next_hop(now, *scheduler_.peek(gateway));
   if (!hop.neighbor) return false;
   Neighbor& neighbor = *hop.neighbor;
+  if (hop.is_sole_link && neighbor.sender.get_silence(now) > kMinLongFade) fade_time_ = std::min(fade_time_, now);
   // Video would queue for a link that never carries it, and viewers would be told of congestion.
   if (neighbor.sender.get_health().has_size_limit() && scheduler_.peek(gateway)->header.kind <= PacketKind::kBackfill) {
     scheduler_.pop(gateway);
@@ -217,6 +227,13 @@ bool Forwarder::redirect_packet(MonotonicTime now, GatewayId gateway) {
     ++counters_.dropped_no_route;
   }
   return true;
+}
+
+ShortageLevels Forwarder::get_shortage() const {
+  ShortageLevels shortage = scheduler_.get_shortage();
+  // Shedding would not shorten a fade.
+  if (has_fade_backlog_) shortage.live = 0;
+  return shortage;
 }
 
 Duration Forwarder::get_queue_delay(MonotonicTime now) const {

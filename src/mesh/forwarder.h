@@ -26,7 +26,7 @@ class Forwarder {
 
   // How long a packet that is queued now would wait in the Scheduler and the radio.
   [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const;
-  [[nodiscard]] ShortageLevels get_shortage() const { return scheduler_.get_shortage(); }
+  [[nodiscard]] ShortageLevels get_shortage() const;
   // The route's CPU delay, or the airtime of two frames if that is longer.
   [[nodiscard]] Duration compute_node_delay() const;
   void visit_metrics(const MetricVisitor& visitor) const;
@@ -57,6 +57,10 @@ class Forwarder {
   std::vector<PacketPointer> feedback_packets_;
   // The queue has packets other than the first ones of an aggregate that is still arriving.
   bool is_ready_ = false;
+  // When packets first waited for a long fade of their only link. kNever if the queue has been empty since.
+  MonotonicTime fade_time_ = kNever;
+  // The queue is the backlog of such fades, and the radio has the airtime to drain it.
+  bool has_fade_backlog_ = false;
   // The radios for which packets wait in the present batch.
   boost::container::small_vector<ChannelScheduler*, 4> full_channels_;
   Counters counters_;

@@ -46,7 +46,7 @@ constexpr Duration kMaxRepeatTimeout = 20ms;
 // A busier radio has no airtime for frames that may be lost, and its silence may be a slowdown.
 constexpr double kMaxBlindUtilization = 0.7;
 // The rest of a silent link's sequence numbers is left to new frames.
-constexpr std::size_t kMaxRepeatingFrameCount = kAckWindowSize / 8;
+constexpr std::size_t kMaxRepeatingFrameCount = kAckWindowSize / 4;
 // The interval of the probes that packets wait for, as a share of the timeout, and their greatest share of the airtime.
 constexpr double kAwaitedProbeGain = 0.3;
 constexpr int kInverseProbeShare = 20;

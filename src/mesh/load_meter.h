@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "core/units.h"
@@ -23,7 +24,8 @@ class LoadMeter {
     const double socket_s = to_seconds(std::clamp(socket_delay, 0us, max_delay));
     socket_delay_s_ += (socket_s * std::min(socket_s, elapsed_s) - socket_delay_s_ * elapsed_s) /
                        (elapsed_s + to_seconds(kSocketSmoothingTime));
-    utilization_ = utilization;
+    utilization_ = std::min(utilization, 1.0);
+    mean_utilization_ = std::lerp(mean_utilization_, utilization_, elapsed_s / (elapsed_s + kUtilizationMemorySeconds));
   }
 
   // The node's price is its smoothed delay. The queue itself integrates any excess load, so no controller needs to, and
@@ -34,11 +36,14 @@ class LoadMeter {
     const Duration delay = from_seconds(socket_delay_s_);
     return std::max(0us, std::min(kExcessDelayGain * (delay - kFreeSocketDelay), delay - kMaxTickInterval));
   }
-  [[nodiscard]] double get_utilization() const { return std::min(utilization_, 1.0); }
+  [[nodiscard]] double get_utilization() const { return utilization_; }
+  // Without the burst that drains the backlog of a fade.
+  [[nodiscard]] double get_lasting_utilization() const { return std::min(utilization_, mean_utilization_); }
 
  private:
   // Longer than the burst of a keyframe.
   static constexpr Duration kSmoothingTime = 120ms;
+  static constexpr double kUtilizationMemorySeconds = 1;
   // Cameras may send as rarely as once per block.
   static constexpr Duration kSocketSmoothingTime = 500ms;
   // A node that waits less still keeps up, in larger batches. The responses to a CPU delay cost more than such waits do
@@ -54,6 +59,7 @@ class LoadMeter {
   double price_s_ = 0;
   double socket_delay_s_ = 0;
   double utilization_ = 0;
+  double mean_utilization_ = 0;
   Duration queue_delay_{};
   Duration previous_socket_delay_{};
   MonotonicTime sample_time_ = kDistantPast;

@@ -131,6 +131,17 @@ TEST(DuplicateFilterTest, PassesAClockProbeOnlyOnceWhateverItsPath) {
   }
 }
 
+TEST(DuplicateFilterTest, PassesTwoClockProbesWithOneIndexOnlyOnceEach) {
+  DuplicateFilter filter;
+  DataFrame frame = make_frame(5);
+  frame.header.kind = PacketKind::kFeedback;
+  frame.header.priority = Priority::kEssential;
+  for (const bool is_copy : {false, false, true, true}) {
+    frame.digest ^= std::uint64_t{1} << 63;
+    EXPECT_EQ(filter.check_and_insert(kNow, frame), is_copy);
+  }
+}
+
 TEST(LinkHealthTest, PassesATestWhoseAnswersArriveAfterTheNextProbe) {
   LinkHealth health;
   MonotonicTime now{100s};

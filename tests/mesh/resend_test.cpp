@@ -88,7 +88,7 @@ TEST_F(ResendTest, ABusySoleLinkKeepsTakingNewFramesWhileItsAcksAreLost) {
     if (node.retries.empty()) ++new_count;
     if (!node.retries.empty()) node.retries.pop_back();
   }
-  EXPECT_GT(new_count, 300U);
+  EXPECT_GT(new_count, 200U);
 }
 
 TEST_F(ResendTest, WithoutRetriesAnIdleLinkTakesFewFramesUntilItIsAcked) {

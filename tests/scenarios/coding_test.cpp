@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "scenarios/scenario_run.h"
-#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -83,8 +82,7 @@ TEST(Coding, DecodesInLongFadesOnARadioWithLittleSpareAirtime) {
       expect_decode_ratio({format_links(250, 0.37), "radio.rate_mbit_s=5", "video.bitrate_kbit_s=400", "duration_s=90",
                            "topology.hop_count=2", "topology.camera_count=1", "topology.gateway_count=1"},
                           12);
-  EXPECT_LE(max_shed_ratio, 0.1);
-  EXPECT_KNOWN_BUG(217, max_shed_ratio <= 0.01);
+  EXPECT_LE(max_shed_ratio, 0.01);
 }
 
 // One test for all seeds would come near the timeout under the sanitizers.
