@@ -1,6 +1,7 @@
 #include "mesh/channel_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace ridgeline {
@@ -17,6 +18,12 @@ constexpr Duration kMinEarliness = 1ms;
 // Weights are properties of the hardware, whereas the wait follows the load.
 constexpr double kWeightSampleCount = 256;
 constexpr double kWaitSampleCount = 16;
+// Links that fade lose at least this share of their frames, over enough frames to span many fades.
+constexpr double kMinFadeLossShare = 0.02;
+constexpr double kLossFrameCount = 300;
+constexpr Duration kMinContendedWait = 600us;
+// Leaves a long queue some effect on the price.
+constexpr double kMaxContentionWeight = 0.94;
 // These keep the long waits of one incident, such as a sudden fall of the rate, from deciding a weight.
 constexpr Duration kSignificantWait = 2ms;
 constexpr double kMaxWaitRatio = 4;
@@ -63,6 +70,19 @@ void ChannelMeter::record_reception(MonotonicTime arrival_time, Airtime airtime,
 
 void ChannelMeter::record_loss(Airtime airtime) {
   busy_time_s_ += retries_.get_weight() * count_seconds(kMaxRetryCount * airtime);
+}
+
+void ChannelMeter::add_reception_sample(std::size_t lost_count, std::size_t frame_count) {
+  const auto count = static_cast<double>(frame_count);
+  loss_share_ = std::lerp(loss_share_, static_cast<double>(lost_count) / count, count / (count + kLossFrameCount));
+}
+
+double ChannelMeter::get_contention_weight() const {
+  // A single delay can pass for either cost on a radio whose frames hardly wait.
+  const double evidence =
+      std::min({reception_.get_weight(), access_.get_weight(), wait_s_ / to_seconds(kMinContendedWait)});
+  const double half_duplex_weight = std::max(0.0, 2 * evidence - 1);
+  return kMaxContentionWeight * half_duplex_weight * std::max(0.0, 1 - loss_share_ / kMinFadeLossShare);
 }
 
 void ChannelMeter::add_delay_sample(const Prediction& prediction, Duration wait, Airtime lost_airtime) {

@@ -23,6 +23,8 @@ class ChannelMeter {
   void record_reception(MonotonicTime arrival_time, Airtime airtime, bool starts_aggregate);
   // Frames of this total airtime did not arrive.
   void record_loss(Airtime airtime);
+  // An ack has reported the fate of `frame_count` data frames, which must be positive.
+  void add_reception_sample(std::size_t lost_count, std::size_t frame_count);
   // The frame arrived `wait` later than predicted, behind lost frames of `lost_airtime` that were queued with it.
   void add_delay_sample(const Prediction& prediction, Duration wait, Airtime lost_airtime);
 
@@ -46,6 +48,9 @@ class ChannelMeter {
   [[nodiscard]] double get_reception_weight() const { return reception_.get_weight(); }
   // 1 on a radio that repeats each lost frame many times, and 0 on one that never does.
   [[nodiscard]] double get_retry_weight() const { return retries_.get_weight(); }
+  // Nearly 1 on a half-duplex radio that delivers all frames. Its late acks and queues are then due to other nodes' use
+  // of the air, and not to fades. 0 on a radio that is full duplex or loses frames.
+  [[nodiscard]] double get_contention_weight() const;
   // The smoothed delay beyond the predicted one: all of the above, jitter, and other nodes' use of the channel.
   [[nodiscard]] Duration get_wait() const { return from_seconds(wait_s_); }
 
@@ -75,6 +80,8 @@ class ChannelMeter {
   CostWeight access_;
   CostWeight reception_;
   CostWeight retries_;
+  // Of recent data frames. A new radio is assumed to fade.
+  double loss_share_ = 0.04;
   double wait_s_ = 0;
   double previous_wait_s_ = 0;
   MonotonicTime slowdown_time_ = kDistantPast;

@@ -12,7 +12,9 @@ namespace {
 // through.
 constexpr std::size_t kMaxAggregateFrameCount = 32;
 constexpr Duration kMinAggregateAirtime = 1500us;
-constexpr int kAggregateAccessRatio = 30;
+constexpr double kAggregateAccessRatio = 30;
+// 802.11 splits an aggregate after 4 ms. Under contention, its parts would arrive apart, and each would get an ack.
+constexpr double kContendedAggregateAccessRatio = 17;
 // Slower frames leave singly, except for a pair this often, which measures the link.
 constexpr Duration kPairInterval = 150ms;
 // A longer wait suggests that the rate has fallen, so every aggregate measures it.
@@ -128,10 +130,12 @@ std::size_t ChannelScheduler::begin_aggregate(const LinkModel& link) {
     drain_time_ = begin_time_ + std::max(kDrainInterval, kDrainRoundTripCount * round_trip_);
   }
   if (is_window_full()) return 1;
+  const double access_ratio =
+      std::lerp(kAggregateAccessRatio, kContendedAggregateAccessRatio, meter_.get_contention_weight());
   const Duration airtime = has_short_queue()
                                ? kShortQueueBacklog
                                : std::max(std::chrono::ceil<Duration>(link.get_steadiness() * kMinAggregateAirtime),
-                                          kAggregateAccessRatio * meter_.get_access_time());
+                                          std::chrono::ceil<Duration>(access_ratio * meter_.get_access_time()));
   const Duration measurement_age = begin_time_ - link.get_airtime_report_time();
   if (link.get_frame_airtime() > airtime && measurement_age < kPairInterval && meter_.get_wait() < kSignificantWait)
     return 1;

@@ -39,6 +39,8 @@ constexpr Duration kMaxConfirmedIdleTime = 250ms;
 // What a link may have in flight while it needs an ack.
 constexpr std::size_t kTrialFrameCount = 4;
 constexpr Duration kMaxTimeout = 600ms;
+// Waits for a contended channel have a long tail, so a timeout covers this many more of their mean.
+constexpr double kContendedWaitCount = 8;
 // From this weight on, the radio is taken to have that cost.
 constexpr double kMinCostWeight = 0.5;
 // A longer timeout comes from jitter or a queue, which repeats and deferred acks would only lengthen.
@@ -68,7 +70,10 @@ LinkSender::LinkSender(ChannelScheduler& channel, NodeState& node) : channel_(&c
 // usually causes only a probe, so it may come early unless probes take scarce CPU time.
 Duration LinkSender::get_timeout() const {
   const Duration timeout = node_.is_short_of_cpu_time() ? model_.get_timeout() : model_.get_short_timeout();
-  return std::min(kMaxTimeout, std::max(timeout, model_.get_min_round_trip() + 2 * channel_->get_meter().get_wait()));
+  const ChannelMeter& meter = channel_->get_meter();
+  const auto wait =
+      std::chrono::ceil<Duration>((2 + kContendedWaitCount * meter.get_contention_weight()) * meter.get_wait());
+  return std::min(kMaxTimeout, std::max(timeout, model_.get_min_round_trip() + wait));
 }
 
 bool LinkSender::are_frames_cheap() const {
@@ -227,7 +232,10 @@ Airtime LinkSender::resolve_frames(MonotonicTime now, const AckFrame& ack, std::
     if (!frame.is_abandoned) node_.retries.push_back(std::move(frame.packet));
   }
   if (lost_bytes > 0) channel_->get_meter().record_loss(model_.compute_airtime(lost_bytes));
-  if (frame_count > 0) model_.add_data(now, received_count, static_cast<int>(frame_count), batch_count);
+  if (frame_count > 0) {
+    model_.add_data(now, received_count, static_cast<int>(frame_count), batch_count);
+    channel_->get_meter().add_reception_sample(frame_count - received_count, frame_count);
+  }
   health_.record_ack(now, ack.is_indirect, received_bytes, lost_bytes);
   return lost_airtime;
 }

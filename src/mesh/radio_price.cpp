@@ -13,6 +13,8 @@ namespace {
 constexpr double kFullUtilizationPrice = 20;
 constexpr double kUtilizationExponent = 6;
 constexpr double kPricePerQueueSecond = 40;
+// The utilization omits the time in which the receiver or a shared channel is busy. The wait in the radio shows it.
+constexpr double kPricePerWaitSecond = 150;
 // Most of it follows the load slowly. Distant forks and idle neighbors learn a price late, so its fluctuations would
 // swing traffic between branches, and draw packets to the neighbor that knows the least.
 constexpr double kMemorySeconds = 4;
@@ -25,16 +27,20 @@ constexpr double kQueueDelayScaleSeconds = 0.1;
 void RadioPrices::update_price(MonotonicTime now, const ChannelScheduler& channel, Duration queue_delay) {
   Radio& radio = radios_[channel.get_radio_index()];
   const double elapsed_s = to_seconds(now - std::exchange(radio.update_time, now));
-  const double queue_s = to_seconds(queue_delay);
+  const ChannelMeter& meter = channel.get_meter();
+  const double contention = meter.get_contention_weight();
+  // A burst of receptions stops a contended radio's transmissions, so its queue's delay far overstates its load.
+  const double queue_s = (1 - contention) * to_seconds(queue_delay);
   // Whatever else limits a radio, such as the airtime that its battery can afford, belongs here as a higher
   // utilization.
-  const double utilization = channel.get_meter().get_utilization();
+  const double utilization = meter.get_utilization();
   const double load_price = kFullUtilizationPrice * std::pow(utilization, kUtilizationExponent) +
-                            kPricePerQueueSecond * queue_s * utilization;
+                            kPricePerQueueSecond * queue_s * utilization +
+                            kPricePerWaitSecond * contention * to_seconds(meter.get_wait());
   radio.mean_load_price = std::lerp(radio.mean_load_price, load_price, elapsed_s / (elapsed_s + kMemorySeconds));
   radio.price =
       (1 + radio.mean_load_price + kImmediateShare * load_price) * std::sqrt(1 + queue_s / kQueueDelayScaleSeconds) - 1;
-  radio.reception_price = radio.price * channel.get_meter().get_reception_weight();
+  radio.reception_price = radio.price * meter.get_reception_weight();
 }
 
 RadioPrices::Radio RadioPrices::get_radio(const Neighbor& neighbor) const {

@@ -15,6 +15,8 @@ constexpr double kTimeoutCost = 20;
 // whichever is longer, so an ordinary hop between equal radios has no surcharge.
 constexpr double kFrameAirtimeM = 1000;
 constexpr int kTypicalAggregateFrameCount = 8;
+// Under contention, an aggregate's ack and other control frames take this many more channel accesses.
+constexpr double kControlAccessCount = 1.8;
 // A weight also falls by e^this if the hop lengthens the route by a frame's airtime plus a quarter of its surcharge.
 // Otherwise slow links would get a few percent of the frames, and most of a shared channel's airtime.
 constexpr double kWastedAirtimeCost = 2;
@@ -24,13 +26,17 @@ constexpr double kMinPrimaryWeight = 1e-5;
 // their ratio, with that exponent, because their errors and delays grow with them.
 constexpr double kTemperature = 0.5;
 constexpr double kSurchargeExponent = 20;
+// As a contended route's surcharge grows, the logarithm of a primary candidate's idle weight counts only up to this.
+// Otherwise a short hop around a busy relay would have to halve the surcharge.
+constexpr double kMaxContendedIdleCost = 6;
 // The longer the beacon interval, the less an unused neighbor's offer is trusted. At this age it has risen halfway to
 // the mean of the current ones, but at most by that share of itself per second of the interval beyond the first.
 constexpr double kStaleOfferSeconds = 0.6;
 constexpr double kStaleOfferRisePerSecond = 0.75;
 // A candidate that is neither primary nor in use must be cheaper by one hop, and by this share per second of the
-// interval.
+// interval. Prices under contention are steady, and need only the second share.
 constexpr double kFeasibilityMarginPerSecond = 0.07;
+constexpr double kSteadyFeasibilityMarginPerSecond = 0.02;
 constexpr double kMinUsedWeight = 0.02;
 
 // The logarithm of the idle weight of a hop without progress, and of the factor for a silent link. The first costs a
@@ -59,6 +65,9 @@ constexpr double kInFlightFrameCost = 0.15;
 // Small delays count by their difference, and large ones by their ratio, so that long queues cause no oscillation.
 constexpr Duration kDelayScale = 100ms;
 constexpr double kDelayExponent = 20;
+// Under contention these costs count this little, because each step to a less efficient link lengthens the waits that
+// caused it. With less, a relay whose links have just slowed gets too long a queue.
+constexpr double kContendedLinkCostWeight = 0.15;
 
 // Fades and old prices send packets to loaded next hops too, so a route's load discounts those less than the draw does,
 // and covers the recent past.
@@ -71,6 +80,8 @@ constexpr double kShortageExponent = 2;
 
 template <typename T>
 using CandidateValues = boost::container::static_vector<T, kMaxCandidateCount>;
+
+double get_contention_weight(const Neighbor& neighbor) { return neighbor.channel->get_meter().get_contention_weight(); }
 
 // The logarithm of the factor by which the link's present state lowers its weight.
 double compute_link_cost(MonotonicTime now, const Neighbor& neighbor) {
@@ -138,14 +149,18 @@ Router::ForwardSet Router::list_candidates(MonotonicTime now, const Route& route
       if (previous != previous_set->candidates.end()) candidate = *previous;
     }
     const LinkEstimate estimate = neighbor->sender.get_estimate(now);
-    const Airtime access_time = Airtime{neighbor->channel->get_meter().get_access_time()} / kTypicalAggregateFrameCount;
+    const double access_count = 1 + kControlAccessCount * get_contention_weight(*neighbor);
+    const Airtime access_time =
+        std::chrono::round<Airtime>(access_count * neighbor->channel->get_meter().get_access_time()) /
+        kTypicalAggregateFrameCount;
     const std::uint32_t distance_m = offer->distance_m + neighbor->get_penalty_m();
     candidate.neighbor = neighbor.get();
     candidate.airtime_m =
         kFrameAirtimeM * (1.0 * (estimate.frame_airtime + access_time) / (reference_airtime + access_time));
     candidate.reception_rate = estimate.reception_rate;
     // In rain every link times out, and those that have not been tried would seem far better than they are.
-    candidate.timeout_cost = kTimeoutCost * estimate.timeout_rate * neighbor->sender.get_model().get_steadiness();
+    candidate.timeout_cost = kTimeoutCost * estimate.timeout_rate * neighbor->sender.get_model().get_steadiness() *
+                             (1 - get_contention_weight(*neighbor));
     candidate.progress_m = static_cast<double>(route.distance_m) - distance_m;
     candidate.is_nearer = route.is_feasible(*offer) && distance_m < route.distance_m;
     candidate.is_child =
@@ -234,12 +249,13 @@ void Router::update_prices(MonotonicTime now, RoutingTable::Routes& routes, cons
 
 // Babel's feasibility condition on the priced distance. Acks keep the offer of a neighbor in use current.
 bool Router::is_cheaper(const Route& route, const ForwardSet& set, const Candidate& candidate, double offer_m) const {
+  const Neighbor& neighbor = *candidate.neighbor;
+  const double margin_per_second =
+      std::lerp(kFeasibilityMarginPerSecond, kSteadyFeasibilityMarginPerSecond, get_contention_weight(neighbor));
   const double limit_m =
       candidate.is_feasible && candidate.weight > kMinUsedWeight
           ? route.congestion_surcharge_m
-          : (1 - kFeasibilityMarginPerSecond * beacon_interval_s_) * set.history.settled_congestion_m -
-                set.hop_airtime_m;
-  const Neighbor& neighbor = *candidate.neighbor;
+          : (1 - margin_per_second * beacon_interval_s_) * set.history.settled_congestion_m - set.hop_airtime_m;
   return offer_m + std::max(0.0, -candidate.effective_progress_m) < limit_m && route.is_reachable() &&
          neighbor.find_route(route.gateway)->sequence == route.sequence && neighbor.get_penalty_m() == 0;
 }
@@ -281,15 +297,19 @@ void Router::price_candidates(MonotonicTime now, Route& route, const RadioPrices
       candidate.weight = candidate.is_child ? 0 : candidate.idle_weight * compute_weight(cost);
       continue;
     }
+    double idle_weight = candidate.idle_weight;
     if (candidate.is_primary) {
-      candidate.weight = candidate.idle_weight * std::pow(min_surcharge_m / surcharge_m, kSurchargeExponent);
+      const double excess_cost = std::max(0.0, -std::log(idle_weight) - kMaxContendedIdleCost);
+      idle_weight *=
+          std::exp(get_contention_weight(*candidate.neighbor) * (1 - base_m / min_surcharge_m) * excess_cost);
+      candidate.weight = idle_weight * std::pow(min_surcharge_m / surcharge_m, kSurchargeExponent);
     } else {
       // The hop's lack of progress counts as a surcharge, so that its weight does not grow with the congestion.
-      const double total_m = surcharge_m - temperature_m * std::log(candidate.idle_weight);
+      const double total_m = surcharge_m - temperature_m * std::log(idle_weight);
       candidate.weight = total_m < min_surcharge_m ? std::pow(min_surcharge_m / total_m, kSurchargeExponent)
                                                    : compute_weight((total_m - min_surcharge_m) / temperature_m);
     }
-    total_idle_weight += candidate.idle_weight;
+    total_idle_weight += idle_weight;
     total_weight += candidate.weight;
   }
   route.congestion_surcharge_m = 0;
@@ -346,8 +366,9 @@ Router::NextHop Router::draw_next_hop(MonotonicTime now, const Packet& packet) {
     if (candidate.weight > 0 &&
         (candidate.is_nearer || (header.detour_count < kMaxDetourCount && neighbor.id != packet.previous_hop))) {
       double cost = is_greedy_ ? 0 : compute_link_cost(now, neighbor);
-      if (!candidate.is_feasible) cost += kRepeatedBypassCost * header.detour_count;
       if (neighbor.sender.is_silent()) cost += kSilentCost * neighbor.sender.get_model().get_steadiness();
+      cost *= std::lerp(1.0, kContendedLinkCostWeight, get_contention_weight(neighbor));
+      if (!candidate.is_feasible) cost += kRepeatedBypassCost * header.detour_count;
       // The only way on may lead back through the node that sent this packet on a detour.
       if (neighbor.id == packet.previous_hop) cost += 2 * kSidewaysCost;
       const double weight = candidate.weight * std::exp(-cost);

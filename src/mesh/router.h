@@ -11,7 +11,8 @@ namespace ridgeline {
 //   reception rate^14 x (progress / airtime)^10 x (base + congestion surcharge)^-20 x the link's present state.
 // Progress is in metres, where slow links count as longer. A route's congestion surcharge is the soft minimum, over its
 // next hops, of the link's airtime x its price + the neighbor's own surcharge. Silent links and neighbors that make no
-// progress take part in the same draw, with much lower weights. journal/priced-routing.md has the measurements.
+// progress take part in the same draw, with much lower weights. journal/priced-routing.md and contention.md have the
+// measurements.
 class Router {
  public:
   struct NextHop {

@@ -42,6 +42,19 @@ class RouterTest : public testing::Test, protected TestNeighbors {
     return static_cast<double>(count) / kDrawCount;
   }
 
+  // Frames wait 20 ms behind receptions, and `lost_count` of every 10 are lost.
+  void simulate_half_duplex_radio(std::size_t lost_count) {
+    ChannelMeter& meter = channel.get_meter();
+    for (int index = 0; index < 300; ++index, now += 100ms) {
+      meter.record_reception(now, 20ms, /*starts_aggregate=*/true);
+      meter.record_transmission(now, {Role::kRelay, 1}, kFullRateAirtime);
+      meter.add_delay_sample(meter.record_transmission(now, {Role::kRelay, 2}, kFullRateAirtime), 21ms, 0ns);
+      meter.add_reception_sample(lost_count, 10);
+      meter.update_utilization(now);
+      prices.update_price(now, channel, 0us);
+    }
+  }
+
   [[nodiscard]] const Route& get_route() const { return routing_table.get_routes().at(0); }
 
   MonotonicTime now{1h};
@@ -80,6 +93,37 @@ TEST_F(RouterTest, AReceiversPriceCountsByTheLinksAirtime) {
   add_next_hop(2000).advertisement.reception_price = 2;
   EXPECT_GT(measure_share(add_next_hop(2000)), 0.95);
   EXPECT_GT(get_route().congestion_surcharge_m, 0);
+}
+
+TEST_F(RouterTest, UnderContentionAShortHopIsWorthAThirdOfAHighSurcharge) {
+  simulate_half_duplex_radio(/*lost_count=*/0);
+  add_next_hop(3000).advertisement.routes[0].congestion_surcharge_m = 200'000;
+  Neighbor& short_hop = add_next_hop(1100);
+  short_hop.advertisement.routes[0].congestion_surcharge_m = 200'000;
+  EXPECT_LT(measure_share(short_hop), 0.01);
+  short_hop.advertisement.routes[0].congestion_surcharge_m = 130'000;
+  EXPECT_GT(measure_share(short_hop), 0.6);
+}
+
+TEST_F(RouterTest, LeavesALinkWithALateAckOnlyIfTheRadioLosesFrames) {
+  Neighbor& long_hop = add_next_hop(3000);
+  add_next_hop(1800);
+  simulate_half_duplex_radio(/*lost_count=*/1);
+  long_hop.sender.request_probe(now);
+  EXPECT_LT(measure_share(long_hop), 0.05);
+
+  long_hop.sender.handle_ack({now, now}, {});
+  simulate_half_duplex_radio(/*lost_count=*/0);
+  long_hop.sender.request_probe(now);
+  EXPECT_GT(measure_share(long_hop), 0.7);
+}
+
+TEST_F(RouterTest, TheWaitForAContendedChannelRaisesThePrice) {
+  const Neighbor& neighbor = add_next_hop(2000);
+  simulate_half_duplex_radio(/*lost_count=*/1);
+  EXPECT_LT(prices.compute_link_price(neighbor), 0.1);
+  simulate_half_duplex_radio(/*lost_count=*/0);
+  EXPECT_GT(prices.compute_link_price(neighbor), 2);
 }
 
 TEST_F(RouterTest, TakesALongerBranchOnlyOnceItsNeighborsCanKnowThePrice) {
