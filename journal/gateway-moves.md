@@ -8,7 +8,7 @@ given, and a cell is viewable; worst 1%. Near saturation a run is chaotic: equal
 The **cut** is a third of `state` with six gateways, at a sixth of its bitrates and radio rates, measured for 13 s. Every node was sampled four times a second, and
 every wait of over 500 ms was logged.
 
-- **The earlier guess was wrong.** The cameras that shed were not near the gateway. Most were in the cluster, as near to an idle gateway as to their own, and waited 700 ms.
+- **The earlier guess was wrong.** The cameras that shed were not near the gateway. Most were in the cluster, as near to a less loaded gateway as to their own, and waited 700 ms.
   The gateway never granted a shortage.
 - **Moves began 1.25 s after the throttle**, since they followed the queue's length. Half of the cameras left in the end, where a third would have done in time.
 - **Low bids starved.** At a standing queue of 0.55 s, bids counted in full. Half of the video is watched, so the lowest bids waited 1.3 to 1.5 s and expired. In arrival order, all would have been in time.
@@ -28,7 +28,7 @@ The **small cuts** have three gateways, at 0.57 to 0.60 of their limit before th
 The last row is for half-duplex radios, where cameras oscillate between two gateways that are both nearly full. On such a map at 0.51 and 0.54 of its limit, the trend alone took one seed from 0.984
 to **0.68**. The last two rows gave 0.81 and 0.98, and 0.88 and 0.99. Moving much less gives that first seed 0.945, but its factor would cut the moves in `state` to a fifth (by calculation).
 
-The bids' weight is now the fourth power of the standing delay over 0.8 s. Steeper or later curves cost a watched camera on an overloaded chain 0.02 to 0.04.
+The bids' weight is now the fourth power of the standing delay over 0.8 s.
 
 ## Overload
 
@@ -58,3 +58,43 @@ The slower start left a shortened `backfill_under_load` at 0.997 saved, against 
 | Scaling backfill's delay target with the round trip | `long_chain` saved 0.990 against 0.979 (6 seeds), but a route with jitter, whose round trip is long too, fell from 0.995 to 0.947 viewable (12 seeds). |
 | Deleting the narrow margin and backfill's pause after a catch-up | 0.47 against 0.52 after an outage, and 0.89 against 0.94 after a boot (16 seeds) |
 | Capping the queue's term in the price, or forgetting it on an idle radio | No gain after a sudden overload |
+
+The later weight alone froze more cameras that have no substream and a GOP of 8 s: 12 on four maps, against 8 before. So the bids of video that prevents a long freeze count sooner, which gave 3.
+
+**Campaign seed 5100151** had watched cameras without link retries that never yielded: none of their blocks was confirmed, so they had no delay of their own. The wait for a confirmation now counts
+after 1 s, and the longest freeze fell from 8.4 to 1.5 s. The seed still fails, since its mesh is overloaded to the end and cannot save everything. Seed 7300007 passes, and was not traced.
+
+## Results
+
+These include other changes to the links and the live sender, except for `state` on seed 34. "Before" is from docs/results.jsonl, on the same seed. A star marks a shortened run.
+
+| scenario | before | now | target |
+| --- | --- | --- | --- |
+| `state`, 34; frame p99 | 0.993; 0.77; 558 ms | 0.9999; 1; **557 ms** | 0.999; 0.99; 500 ms |
+| `state`, the fresh seed 7301 | not run | **0.9974; 0.90; 576 ms** | The same |
+| `gateway_failure_at_peak` | 0.921; 0.83 | **0.903; 0.80** | 0.96; 0.9 |
+| `overload`*, `overload_3x`*: goodput | 0.753, 0.415 | **0.747, 0.412** | 0.78, 0.5 |
+| `overload_recovery`*: recovery; viewable and watched, scaled to 60 s | 5 s; 0.828; 0.934 | 4 s; **0.833; 0.927** | 4 s; 0.85; 0.93 |
+| `half_duplex_overload`; watched; worst live | 0.513; 0.25; 0.91; 0.93 | 0.511; **0.25; 0.92; 0.90** | 0.5; 0.3; 0.97; 0.98 |
+| `all_cameras_watched` | 0.652; 0.60 | 0.653; 0.60 | 0.65; 0.5 |
+| `backfill_under_load`, 101: saved; viewable | | 1; 0.842 | 0.9999; 0.84 |
+| `valley`*, `funnel`* | 1; 1 | 1; 1 | |
+
+| shown over the limit | loads | shown | the last over the highest |
+| --- | --- | --- | --- |
+| Full duplex (`overload`*, `overload_3x`*) | 1.27, 3.18 | 0.84, 0.72 | **0.86** |
+| Half duplex | 0.87, 2.51 | 0.50, 0.42 | **0.84** |
+| Shared channels, for 8 s | 0.3, 0.9, 3 | 0.22, 0.28, 0.15 | **0.55** |
+
+**Size.** `src/allocation` has 77 constants against 76, the camera's sending 54 against 55, and the choice of gateway 29 against 27. The substream's hold and one rule each of catch-up and refresh
+are gone, with a flag and a time field. **There is still no single schedule.**
+
+## What stands in the way
+
+1. **`state` on seed 7301** still loses 1.5% of the video for 4 s after the throttle. Its worst cameras are 3 to 6 hops from the gateway. The run was not traced.
+2. **`state`'s frame p99 is not the throttle's.** On seed 34, 58% of the sampled frames over 500 ms belong to three surged cameras that every viewer watches. Their largest blocks have 1 to 1.5 MB, and the late frames are mostly a keyframe and its next three.
+3. **Overhead grows with the overload.** On the small map, 91% of what the gateway receives is shown at a load of 1.27, and 84% at 3.17, where substreams run beside the short turns. The last hops are 95 to 97% busy.
+4. **A sudden overload costs 4 s of nearly all main video**, and routing then oscillates for 5 s: a third of the last hops idle while others hold queues of 0.8 s.
+5. **`gateway_failure_at_peak`** reached 0.94 viewable 10 s after the failure, and then fell to 0.72 again. A small map did not repeat that (0.815 before and after), so its cause is unknown.
+6. **Later bids cost watched cameras latency in overload**: `overload`'s frame p99 rose from 655 to 948 ms.
+7. **`valley_loaded` on seed 301 is feasible**, at 0.846 of its limit. It and `gateway_storm` were not rerun.
