@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "mesh/packet.h"
+
 namespace ridgeline {
 namespace {
 
@@ -26,7 +28,6 @@ constexpr Duration kTurnBidRange = 700ms;
 constexpr Duration kPrefixBidRange = 400ms;
 constexpr Duration kFreezeBidRange = 900ms;
 // The most watched cameras pass any queue that a packet can survive.
-constexpr Duration kMinWatchedBid = 1300ms;
 constexpr Duration kWatchedBidRange = 2750ms;
 static_assert(kPrefixBidRange + kFreezeBidRange <= kMinWatchedBid);
 static_assert(kMinWatchedBid + kWatchedBidRange <= Bid::max());

@@ -16,6 +16,9 @@ enum class TrafficClass : std::uint8_t { kControl, kEssential, kWatched, kLive, 
 // could be reached in an overload.
 inline constexpr Duration kManagementYieldTime = 400ms;
 
+// A watched camera bids at least this. Other video with Priority::kWatched prevents a long freeze.
+inline constexpr Duration kMinWatchedBid = 1300ms;
+
 constexpr TrafficClass classify_packet(const PacketHeader& header) {
   if (header.kind == PacketKind::kBackfill) return TrafficClass::kBackfill;
   if (header.kind >= PacketKind::kStatus && header.kind <= PacketKind::kSteeringReport) return TrafficClass::kControl;

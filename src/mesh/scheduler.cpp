@@ -26,6 +26,9 @@ constexpr Duration kExpiryInterval = 50ms;
 constexpr double kMinBidWeight = 0.05;
 constexpr Duration kFullOverloadDelay = 800ms;
 constexpr double kBidWeightExponent = 4;
+// Video that prevents a long freeze has no substream to replace it, so its bid counts sooner: by this power of the
+// weight.
+constexpr double kFreezeWeightExponent = 0.3;
 // Longer than most fades.
 constexpr Duration kRateSmoothingTime = 300ms;
 
@@ -42,6 +45,8 @@ MonotonicTime compute_rank(const Packet& packet, MonotonicTime push_time, double
   if (packet.header.kind == PacketKind::kManagementReply) return packet.origin_time + kManagementYieldTime;
   if (is_backfill(packet) && packet.header.priority == Priority::kEssential) return push_time + kBackfillYieldTime;
   TrafficClass traffic_class = classify_packet(packet.header);
+  if (traffic_class == TrafficClass::kWatched && packet.header.bid < std::chrono::floor<Bid>(kMinWatchedBid))
+    bid_weight = std::pow(bid_weight, kFreezeWeightExponent);
   if (traffic_class == TrafficClass::kWatched) traffic_class = TrafficClass::kLive;
   if (traffic_class != TrafficClass::kLive) bid_weight = 1;
   return packet.origin_time - from_seconds(bid_weight * to_seconds(packet.header.bid)) +
