@@ -175,6 +175,8 @@ const SocketAddress* UdpTransport::find_address(NodeId neighbor) {
 bool UdpTransport::can_extend_last_run(const Run& next) const {
   if (runs_.empty() || !is_segmentation_supported_) return false;
   const Run& run = runs_.back();
+  // The receiver's kernel may choose the socket for a whole run by its first byte.
+  if (run.is_deferred && !next.is_deferred) return false;
   return run.address == next.address && run.interface == next.interface && next.segment_size <= run.segment_size &&
          run.size_bytes % run.segment_size == 0 && run.size_bytes < kMaxSegmentCount * run.segment_size;
 }
@@ -200,6 +202,7 @@ void UdpTransport::queue_datagram(MonotonicTime now, NodeId neighbor, ByteView d
 void UdpTransport::append_datagram(Run run, ByteView datagram) {
   if (send_buffer_.size() + datagram.size() > kSendBufferBytes || runs_.size() == kMaxRunCount) flush();
   run.offset = send_buffer_.size();
+  run.is_deferred = is_deferred_ack(datagram);
   if (!can_extend_last_run(run)) runs_.push_back(run);
   runs_.back().size_bytes += datagram.size();
   send_buffer_.insert(send_buffer_.end(), datagram.begin(), datagram.end());
@@ -283,7 +286,9 @@ std::optional<ReceivedFrame> UdpTransport::read_datagram(MonotonicTime now) {
   // An empty datagram is returned like any other, so that it counts toward the caller's batch.
   if (received_bytes_.empty()) {
     is_reading_deferred_socket_ =
-        is_reading_deferred_socket_ && deferred_socket_ && receive_packet(now, *deferred_socket_);
+        deferred_socket_ &&
+        (is_reading_deferred_socket_ || now - deferred_socket_->arrival_time >= kDeferredReadInterval) &&
+        receive_packet(now, *deferred_socket_);
     if (!is_reading_deferred_socket_) {
       if (!receive_packet(now, socket_)) {
         is_reading_deferred_socket_ = true;

@@ -56,6 +56,8 @@ class UdpTransport {
 
  private:
   static constexpr std::size_t kMaxRunCount = 32;
+  // A backlog or a preemption prolongs a batch. The acks that arrive meanwhile must be read before their timeouts.
+  static constexpr Duration kDeferredReadInterval = 1ms;
 
   struct Socket {
     FileDescriptor descriptor;
@@ -71,6 +73,8 @@ class UdpTransport {
     int send_flags = 0;
     // 0 if the routes decide.
     NeighborInterfaces::InterfaceIndex interface = 0;
+    // Of its first datagram.
+    bool is_deferred = false;
   };
 
   // Counts an unsendable datagram and returns null if `neighbor` has no address.

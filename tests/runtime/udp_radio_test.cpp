@@ -187,7 +187,6 @@ TEST_F(UdpTest, EventLoopWakesForFramesAndDeadlines) {
   }
 }
 
-// Two emulated radios whose clocks have different origins, on a lossless link with a delay of 2 ms.
 TEST_F(UdpTest, ADeferredAckWakesNobodyAndIsReadWithTheNextBatch) {
   const std::vector<Bytes> frames{{kDeferredAckMarker, 1}, {2, kDeferredAckMarker}};
   pollfd input{receiving_transport.get_descriptor(), POLLIN, 0};
@@ -198,10 +197,38 @@ TEST_F(UdpTest, ADeferredAckWakesNobodyAndIsReadWithTheNextBatch) {
   EXPECT_THAT(node.frames, testing::UnorderedElementsAreArray(frames));
 }
 
+// Otherwise a node that is short of CPU time handles timeouts whose acks have arrived.
+TEST_F(UdpTest, ADeferredAckIsReadWhileOtherFramesAreBacklogged) {
+  for (int index = 0; index < 3 * IpRadio::kMaxBatchFrameCount; ++index)
+    sending_transport.send_datagram(kReceiverId, Bytes(10));
+  ASSERT_TRUE(receive_frames(receiver, IpRadio::kMaxBatchFrameCount));
+  const Bytes ack{kDeferredAckMarker, 1};
+  sending_transport.send_datagram(kReceiverId, ack);
+  receiver.deliver_batch(StoppedClock(kStart + 1ms), node);
+  ASSERT_TRUE(receiver.get_radio().is_backlogged());
+  EXPECT_THAT(node.frames, testing::Contains(ack));
+}
+
+TEST_F(UdpTest, ADeferredAckThatArrivesDuringASlowBatchIsReadBeforeItsEnd) {
+  sending_transport.send_datagram(kReceiverId, Bytes(10));
+  ASSERT_TRUE(receiving_transport.read_datagram(kStart));
+  sending_transport.send_datagram(kReceiverId, Bytes{kDeferredAckMarker, 1});
+  EXPECT_TRUE(receiving_transport.read_datagram(kStart + 1ms));
+}
+
+TEST_F(UdpTest, AFrameThatIsSentTogetherWithADeferredAckWakesItsReceiver) {
+  sender.get_radio().send(kStart, kReceiverId, Bytes{kDeferredAckMarker, 1});
+  sender.get_radio().send(kStart, kReceiverId, Bytes{2, 1});
+  sender.flush();
+  pollfd input{receiving_transport.get_descriptor(), POLLIN, 0};
+  EXPECT_EQ(::poll(&input, 1, 1000), 1);
+}
+
 TEST_F(UdpTest, ASecondTransportCannotShareTheAddress) {
   EXPECT_THROW(UdpTransport(get_local_address(receiving_transport.get_descriptor()), {}), std::system_error);
 }
 
+// Two emulated radios whose clocks have different origins, on a lossless link with a delay of 2 ms.
 class EmulatedRadioTest : public UdpTest {
  protected:
   EmulatedRadioTest() {
