@@ -8,6 +8,7 @@ from rtsp_camera import BITRATE_KBIT_S
 
 WARMUP_S = 8
 FAULT_DURATION_S = 45
+RADIO_GATEWAY_COUNT = 2
 # At load_factor 0.12 a radio carries 7 cameras. The busiest relays saturate at about 0.2, which leaves no airtime for
 # backfill, so `overload` goes beyond that only while its throttles last.
 VALLEY = """
@@ -52,6 +53,8 @@ class FaultDrawer:
             event["snapshot_at_s"] = round(self.generator.uniform(0, start_s - 0.5), 2)
         elif action == "clock_step":
             event["offset_s"] = self.generator.choice([-1, 1]) * self.generator.choice([3, 3600, 3e8])
+        elif action == "steal":
+            event["share"] = self.generator.choice([0.2, 0.5, 0.7])
         return event
 
     def draw_mesh_events(self) -> list[Event]:
@@ -70,6 +73,10 @@ class FaultDrawer:
                   (10, "kill pause isolate wipe rollback clock_step", ["random_cameras:3", "camera:0", "camera:1"])]
         return [self.draw_event(actions, targets) for count, actions, targets in groups for _ in range(count)]
 
+    def draw_viewer_gateway_events(self, gateway_count: int) -> list[Event]:
+        targets = [f"gateway:{RADIO_GATEWAY_COUNT + index}" for index in range(gateway_count)]
+        return [self.draw_event("kill pause isolate steal", targets) for _ in range(3 * gateway_count)]
+
     def draw_overload_events(self) -> list[Event]:
         # One throttle per node. Stacked ones leave a radio too slow to carry a keyframe within 2 s.
         return [{"at_s": round(self.generator.uniform(1, self.duration_s - 15), 2), "duration_s": 15,
@@ -83,6 +90,7 @@ def format_scenario(profile: str, seed: int, video_keys: str, viewer_gateway_cou
     events = drawer.draw_mesh_events() if profile in ("mesh", "overload", "field") else []
     events += drawer.draw_storage_events() if profile in ("storage", "overload", "field") else []
     events += drawer.draw_overload_events() if profile == "overload" else []
+    events += drawer.draw_viewer_gateway_events(viewer_gateway_count) if profile != "coding" else []
     text = (f"seed = {seed}\nwarmup_s = {WARMUP_S}\nduration_s = 0\ndrain_s = 3\nviewers.count = 0\n"
             f"video = {{{video_keys}, bitrate_kbit_s = {BITRATE_KBIT_S}}}")
     text += {"coding": CHAIN, "field": FIELD_VALLEY}.get(profile, VALLEY)
