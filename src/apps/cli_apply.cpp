@@ -279,7 +279,7 @@ int run_apply(const ApplyOptions& options) {
   const std::vector<std::string> stalled_cameras = wait_for_cameras(endpoints_path, health);
   if (stalled_cameras.empty()) return 0;
   print_text(
-      fmt::format("live before this change, and not now: {}\n", format_list(stalled_cameras, kMaxListedNodeCount)));
+      fmt::format("working before this change, and not now: {}\n", format_list(stalled_cameras, kMaxListedNodeCount)));
   return kExitFailure;
 }
 

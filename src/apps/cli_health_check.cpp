@@ -32,6 +32,13 @@ Json fetch_list(const Endpoints& endpoints, const std::string& name, std::size_t
   return {};
 }
 
+// A node switches off only a camera whose video works.
+bool has_working_video(const Json& camera) {
+  return camera.at("live") == true || camera.at("stall_cause") == "reserve";
+}
+
+bool is_waking(const Json& camera) { return camera.at("stall_cause") == "reserve_waking"; }
+
 }  // namespace
 
 InstallationHealth fetch_installation_health(const std::filesystem::path& endpoints_path) {
@@ -43,15 +50,15 @@ InstallationHealth fetch_installation_health(const std::filesystem::path& endpoi
   if (cameras.is_null()) return health;
   const auto end_time = Clock::now() + kStallDelay;
   for (const Json& camera : cameras) {
-    if (camera.at("live") == true) earlier_cameras.insert(camera.at("id").get<CameraId>());
+    if (has_working_video(camera) || is_waking(camera)) earlier_cameras.insert(camera.at("id").get<CameraId>());
   }
   for (const Json& node : fetch_list(endpoints, "nodes", gateway_index)) {
     if (node.at("up") == true) health.up_nodes.insert(parse_node_id(node.at("node").get<std::string>()).value());
   }
   std::this_thread::sleep_until(end_time);
   for (const Json& camera : fetch_list(endpoints, "cameras", gateway_index)) {
-    if (camera.at("live") == true && earlier_cameras.contains(camera.at("id")))
-      health.live_cameras[camera.at("id")] = camera.at("site_id");
+    if ((has_working_video(camera) || is_waking(camera)) && earlier_cameras.contains(camera.at("id")))
+      health.working_cameras[camera.at("id")] = camera.at("site_id");
   }
   return health;
 }
@@ -61,23 +68,24 @@ std::vector<std::string> wait_for_cameras(const std::filesystem::path& endpoints
   const Endpoints endpoints = read_optional_endpoints(endpoints_path);
   std::size_t gateway_index = 0;
   std::map<CameraId, std::string> causes;
-  for (const auto& [camera, label] : health.live_cameras) causes[camera] = "no gateway answers";
-  for (const auto deadline = Clock::now() + kRecoveryTimeout; !causes.empty() && Clock::now() < deadline;) {
+  for (const auto& [camera, label] : health.working_cameras) causes[camera] = "no gateway answers";
+  for (auto deadline = Clock::now() + kRecoveryTimeout; !causes.empty() && Clock::now() < deadline;) {
     std::this_thread::sleep_for(kPollInterval);
     const Json cameras = fetch_list(endpoints, "cameras", gateway_index);
     if (cameras.is_null()) continue;
     std::map<CameraId, std::string> remaining_causes;
     for (const Json& camera : cameras) {
-      // A camera that has entered reserve mode has had video since its node's start.
-      if (camera.at("live") == false && camera.at("stall_cause") != "reserve" && causes.contains(camera.at("id")))
-        remaining_causes[camera.at("id")] = camera.at("stall_cause");
+      if (has_working_video(camera) || !causes.contains(camera.at("id"))) continue;
+      remaining_causes[camera.at("id")] = camera.at("stall_cause");
+      // reserve.boot_timeout_s ends that state.
+      if (is_waking(camera)) deadline = std::max(deadline, Clock::now() + kStableDuration);
     }
     causes = std::move(remaining_causes);
   }
   std::vector<std::string> descriptions;
   descriptions.reserve(causes.size());
   for (const auto& [camera, cause] : causes)
-    descriptions.push_back(fmt::format("{} ({})", health.live_cameras.at(camera), cause));
+    descriptions.push_back(fmt::format("{} ({})", health.working_cameras.at(camera), cause));
   return descriptions;
 }
 

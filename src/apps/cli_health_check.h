@@ -14,16 +14,16 @@ namespace ridgeline {
 
 // What worked before a change. Empty if no gateway answered, as before the first installation.
 struct InstallationHealth {
-  // With their site IDs.
-  std::map<CameraId, std::string> live_cameras;
+  // Those that are live or in reserve mode, with their site IDs.
+  std::map<CameraId, std::string> working_cameras;
   std::set<NodeId> up_nodes;
 };
 
-// Takes about 2 s, so that a camera which has just failed does not count as live.
+// Takes about 2 s, so that a camera which has just failed does not count as working.
 InstallationHealth fetch_installation_health(const std::filesystem::path& endpoints_path);
 
-// Waits until the live cameras of `health` are live again, or a minute. Returns the others, each with its stall's
-// cause. Omits a camera that the gateways no longer list.
+// Waits until health.working_cameras work again, for a minute or until none is waking from the reserve mode. Returns
+// the others, each with its stall's cause. Omits a camera that the gateways no longer list.
 std::vector<std::string> wait_for_cameras(const std::filesystem::path& endpoints_path,
                                           const InstallationHealth& health);
 

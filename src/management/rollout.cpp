@@ -362,6 +362,9 @@ bool Rollout::start_wave(MonotonicTime now, Track track, const Census& relays, c
   const std::size_t ready_count = relays.ready_count + cameras.ready_count;
   state.ready_time = ready_count == 0 ? kNever : std::min(state.ready_time, now);
   if (ready_count == 0) return false;
+  // A change that is repeated at once must wait for the video that its revert restores, or its baseline would lack
+  // that.
+  if (state.wave_count == 0 && revert_time_ > now - kMinVideoTimeout - VideoMonitor::kProofDuration) return false;
   // A relay's failure costs no picture, so cameras wait for the relays' canaries.
   const bool is_first_wave = std::ranges::count(state.proven_targets, Role::kRelay, &ProgramTarget::role) == 0 &&
                              relays.ready_count + relays.preparing_count > 0;
@@ -544,6 +547,10 @@ void Rollout::finish_call(MonotonicTime now, NodeId node, const std::optional<Op
     return;
   }
   if (!entry.status) entry.refusals = {};
+  for (const Track track : {kFiles, kRelease}) {
+    const std::uint64_t serial = get_slot(*status, track).reverted_serial;
+    if (serial != 0 && entry.status && serial != get_slot(*entry.status, track).reverted_serial) revert_time_ = now;
+  }
   entry.status = *status;
   entry.status_time = now;
   entry.is_order_pending &= !entry.has_sent_order;

@@ -150,6 +150,8 @@ class Rollout {
   const VideoMonitor& video_;
   // When this gateway began to lead, or another one came or went. The cameras then need time to show their video.
   MonotonicTime disturbance_time_;
+  // When a node last reported a new revert.
+  MonotonicTime revert_time_ = kDistantPast;
   // Indexed like the bundle's nodes.
   std::vector<Entry> entries_;
   std::unordered_map<NodeId, std::uint32_t> indexes_;

@@ -56,8 +56,11 @@ std::vector<ExpectedVideo> VideoMonitor::list_proven_video(NodeId node, Monotoni
   const auto entry = cameras_by_node_->find(node);
   if (entry == cameras_by_node_->end()) return result;
   for (const CameraId id : entry->second) {
-    const auto& [any_stream, main_stream] = cameras_.at(id).video;
-    if (any_stream.end_time >= time) result.push_back({id, main_stream.end_time >= time});
+    const Camera& camera = cameras_.at(id);
+    const auto& [any_stream, main_stream] = camera.video;
+    // Its boot can take minutes, and its video worked when it was switched off.
+    const bool is_waking = camera.observation.stall_cause == GapCause::kReserveWaking;
+    if (is_waking || any_stream.end_time >= time) result.push_back({id, is_waking || main_stream.end_time >= time});
   }
   return result;
 }

@@ -33,7 +33,8 @@ class VideoMonitor {
   // Call every kSampleInterval, with every camera.
   void add_samples(MonotonicTime now, std::vector<CameraObservation> observations);
 
-  // The cameras with a proof since `time` that are `node`, or whose last route crosses it.
+  // The cameras that are `node` or whose last route crosses it, if they have a proof since `time` or are waking from
+  // the reserve mode.
   [[nodiscard]] std::vector<ExpectedVideo> list_proven_video(NodeId node, MonotonicTime time) const;
   // When the last proof of `video` ended. A relay is not to blame for a camera's source, so for a `node` that is one,
   // the camera's reports that its source has failed count as video.

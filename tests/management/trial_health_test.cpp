@@ -4,6 +4,7 @@
 #include "management/launcher.h"
 #include "management/node_agent.h"
 #include "management/rollout.h"
+#include "support/known_bug.h"
 #include "testbed/simulator/simulated_file_system.h"
 
 namespace ridgeline {
@@ -254,6 +255,18 @@ TEST_F(TrialHealthTest, RevertsASettingThatStopsInterruptsOrReducesVideo) {
   }
 }
 
+TEST_F(TrialHealthTest, RevertsASettingAgainThatIsRepeatedBeforeTheVideoHasReturned) {
+  for (const std::size_t index : {kFirstRelay, kCamera}) {
+    files = {};
+    files.at(index).node = "no video";
+    publish_files();
+    for (const MonotonicTime deadline = now + 200s; !rollout->get_files_progress(now).has_failed(); run_for(kStep))
+      ASSERT_LT(now, deadline);
+    publish_files();
+    EXPECT_THAT(finish_files(), ElementsAre(testing::StartsWith(to_string(kNodes.at(index)) + " reverted: the video")));
+  }
+}
+
 TEST_F(TrialHealthTest, HaltsBeforeTheNextWave) {
   for (NodeConfigText& text : files) text.node = "no video";
   publish_files();
@@ -336,6 +349,39 @@ TEST_F(TrialHealthTest, ExpectsNoVideoThatWasMissingBefore) {
   for (NodeConfigText& text : files) text.node = "harmless";
   publish_files();
   EXPECT_THAT(finish_files(), IsEmpty());
+}
+
+TEST_F(TrialHealthTest, ExpectsTheVideoOfACameraThatIsWakingFromReserveMode) {
+  source_failure = GapCause::kReserveWaking;
+  run_for(5s);
+  files[kCamera].node = "no video";
+  publish_files();
+  EXPECT_THAT(finish_files(), ElementsAre("camera:0 reverted: the video of camera:0 has stopped: camera_silent"));
+}
+
+TEST_F(TrialHealthTest, KeepsAHarmlessSettingOfACameraThatBootsForLongerThanTheRevertTimeout) {
+  source_failure = GapCause::kReserveWaking;
+  run_for(5s);
+  files[kCamera].node = "harmless";
+  publish_files();
+  run_for(3 * settings.revert_timeout);
+  source_failure.reset();
+  EXPECT_THAT(finish_files(), IsEmpty());
+}
+
+TEST_F(TrialHealthTest, KeepsAHarmlessSettingOfAShedCameraInReserveMode) {
+  files[kFirstRelay].node = "only substream";
+  settings.accepts_outage = true;
+  publish_files();
+  ASSERT_THAT(finish_files(), IsEmpty());
+  settings.accepts_outage = false;
+  source_failure = GapCause::kReserve;
+  run_for(5s);
+  files[kCamera].node = "harmless";
+  publish_files();
+  run_until_trial(kCamera);
+  source_failure.reset();
+  EXPECT_KNOWN_BUG(503, finish_files().empty());
 }
 
 TEST_F(TrialHealthTest, DoesNotBlameARelayForACamerasSource) {
