@@ -72,6 +72,8 @@ These include other changes to the links and the live sender, except for `state`
 | --- | --- | --- | --- |
 | `state`, 34; frame p99 | 0.993; 0.77; 558 ms | 0.9999; 1; **557 ms** | 0.999; 0.99; 500 ms |
 | `state`, the fresh seed 7301 | not run | **0.9974; 0.90; 576 ms** | The same |
+| `gateway_storm`, with the later routing on contended radios | 0.987; 0.936 | 0.998; 0.97 | 0.99; 0.95 |
+| `valley_loaded`, 301, at 0.846 of its limit, with the same | 0.916; 0.62 ([journal](gateway-balance.md)) | 1; 1 | 0.997; 0.97 |
 | `gateway_failure_at_peak` | 0.921; 0.83 | **0.903; 0.80** | 0.96; 0.9 |
 | `overload`*, `overload_3x`*: goodput | 0.753, 0.415 | **0.747, 0.412** | 0.78, 0.5 |
 | `overload_recovery`*: recovery; viewable and watched, scaled to 60 s | 5 s; 0.828; 0.934 | 4 s; **0.833; 0.927** | 4 s; 0.85; 0.93 |
@@ -97,4 +99,3 @@ are gone, with a flag and a time field. **There is still no single schedule.**
 4. **A sudden overload costs 4 s of nearly all main video**, and routing then oscillates for 5 s: a third of the last hops idle while others hold queues of 0.8 s.
 5. **`gateway_failure_at_peak`** reached 0.94 viewable 10 s after the failure, and then fell to 0.72 again. A small map did not repeat that (0.815 before and after), so its cause is unknown.
 6. **Later bids cost watched cameras latency in overload**: `overload`'s frame p99 rose from 655 to 948 ms.
-7. **`valley_loaded` on seed 301 is feasible**, at 0.846 of its limit. It and `gateway_storm` were not rerun.
