@@ -345,7 +345,6 @@ TEST(HealthyPeerLink, ProbeThatOvertakesAHeartbeatAfterAPauseOpensNoTunnelUnless
       cluster.get_partitioned_peers(0).clear();
       cluster.run_for(2s);
       ASSERT_EQ(get_metric(cluster.get_gateway(0), "peer_tunnels"), 0) << "gateway " << gateway;
-      cluster.run_for(2s);
     }
   }
 }
