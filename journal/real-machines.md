@@ -99,3 +99,5 @@ The 9 `unreported_missing` were not traced, since the history was too large to k
 
 The question: now that slow viewer gateways hand on their cameras and viewers, does `state` hold on hosts with real steal time? `simulate` models that only
 as pauses. Relays and cameras get 48 hosts, so that their shortage does not hide the answer.
+
+A second cluster asks whether the losses between viewer gateways and viewers end once the hosts' network has room: 48 viewer gateways and 56 hosts of viewers.
