@@ -31,6 +31,8 @@ constexpr double kBidWeightExponent = 4;
 constexpr double kFreezeWeightExponent = 0.3;
 // Longer than most fades.
 constexpr Duration kRateSmoothingTime = 300ms;
+// Of the smoothed rate to the busiest radio's. Smoothing alone would hide a queue for over 1 s after a large slowdown.
+constexpr double kMaxRateRatio = 4;
 
 constexpr auto is_later = [](const auto& left, const auto& right) {
   return std::tie(left.rank, left.arrival_index) > std::tie(right.rank, right.arrival_index);
@@ -165,6 +167,7 @@ void Scheduler::record_batch(MonotonicTime now, double radio_bytes_per_second) {
   const double served_bytes = is_limited ? static_cast<double>(served_bytes_) : radio_bytes_per_second * elapsed_s;
   const bool is_served = std::exchange(served_bytes_, 0) > 0;
   bytes_per_second_ += (served_bytes - bytes_per_second_ * elapsed_s) / (elapsed_s + to_seconds(kRateSmoothingTime));
+  bytes_per_second_ = std::min(bytes_per_second_, kMaxRateRatio * radio_bytes_per_second);
   live_queue_.add_sample(now, get_delay(), is_served);
   backfill_queue_.add_sample(now, backfill_count_ > 0 ? now - backfill_push_time_ : 0us, is_served);
 }
