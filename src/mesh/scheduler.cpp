@@ -19,6 +19,8 @@ constexpr Duration kMaxLateVideoAge = 8s;
 // A status or sequence request that waits longer has no route, and soon a successor. Those of an outage would take a
 // slow radio's first second.
 constexpr Duration kMaxRepeatedPacketWait = 250ms;
+// A management reply of this age passes all video. Behind a queue in which video expires, it would always expire too.
+constexpr Duration kOverdueReplyAge = 2 * kManagementYieldTime;
 constexpr Duration kExpiryInterval = 50ms;
 // In a queue that drains by itself, whole bids would make the lowest wait many times as long as the mean, and their
 // blocks late or overtaken. So main video's bids count by this weight, which rises to 1 only as the standing delay
@@ -40,13 +42,16 @@ constexpr auto is_later = [](const auto& left, const auto& right) {
 
 bool is_backfill(const Packet& packet) { return packet.header.kind == PacketKind::kBackfill; }
 
+bool is_management_reply(const Packet& packet) { return packet.header.kind == PacketKind::kManagementReply; }
+
 std::size_t count_delaying_bytes(const Packet& packet) { return is_backfill(packet) ? 0 : packet.get_airtime_bytes(); }
 
 // Watched video differs from the rest only by its bids. The other classes are further apart than any packet's age.
-MonotonicTime compute_rank(const Packet& packet, MonotonicTime push_time, double bid_weight) {
-  if (packet.header.kind == PacketKind::kManagementReply) return packet.origin_time + kManagementYieldTime;
+MonotonicTime compute_rank(MonotonicTime now, const Packet& packet, MonotonicTime push_time, double bid_weight) {
+  const bool is_reply = is_management_reply(packet);
+  if (is_reply && now - packet.origin_time < kOverdueReplyAge) return packet.origin_time + kManagementYieldTime;
   if (is_backfill(packet) && packet.header.priority == Priority::kEssential) return push_time + kBackfillYieldTime;
-  TrafficClass traffic_class = classify_packet(packet.header);
+  TrafficClass traffic_class = is_reply ? TrafficClass::kControl : classify_packet(packet.header);
   if (traffic_class == TrafficClass::kWatched && packet.header.bid < std::chrono::floor<Bid>(kMinWatchedBid))
     bid_weight = std::pow(bid_weight, kFreezeWeightExponent);
   if (traffic_class == TrafficClass::kWatched) traffic_class = TrafficClass::kLive;
@@ -81,7 +86,7 @@ void Scheduler::push(MonotonicTime now, PacketPointer packet) {
   ++packet_count_;
   airtime_bytes_ += count_delaying_bytes(*packet);
   if (is_backfill(*packet) && backfill_count_++ == 0) backfill_push_time_ = now;
-  const MonotonicTime rank = compute_rank(*packet, now, bid_weight_);
+  const MonotonicTime rank = compute_rank(now, *packet, now, bid_weight_);
   destination->heap.push_back({rank, arrival_count_++, std::move(packet), now});
   std::ranges::push_heap(destination->heap, is_later);
   if (packet_count_ > kCapacity) drop_last_packets(now);
@@ -112,19 +117,22 @@ PacketPointer Scheduler::pop_first(Destination& destination) {
 }
 
 // The caller restores the heaps.
-void Scheduler::update_bid_weight() {
+void Scheduler::update_ranks(MonotonicTime now) {
   const double overload = to_seconds(live_queue_.get_delay()) / to_seconds(kFullOverloadDelay);
   const double weight = std::clamp(std::pow(overload, kBidWeightExponent), kMinBidWeight, 1.0);
-  if (std::exchange(bid_weight_, weight) == weight) return;
+  const bool has_new_weight = std::exchange(bid_weight_, weight) != weight;
   for (Destination& destination : destinations_) {
-    for (Entry& entry : destination.heap) entry.rank = compute_rank(*entry.packet, entry.push_time, weight);
+    for (Entry& entry : destination.heap) {
+      if (has_new_weight || is_management_reply(*entry.packet))
+        entry.rank = compute_rank(now, *entry.packet, entry.push_time, weight);
+    }
   }
 }
 
 void Scheduler::drop_expired_packets(MonotonicTime now, bool keeps_late_video) {
   if (empty() || now < expiry_time_) return;
   expiry_time_ = now + kExpiryInterval;
-  update_bid_weight();
+  update_ranks(now);
   expired_count_ += drop_packets(now, [&](const Entry& entry) {
     const Packet& packet = *entry.packet;
     const bool is_repeated =

@@ -64,7 +64,7 @@ class Scheduler {
   template <typename Predicate>
   std::size_t drop_packets(MonotonicTime now, const Predicate& should_drop);
   void drop_last_packets(MonotonicTime now);
-  void update_bid_weight();
+  void update_ranks(MonotonicTime now);
 
   std::vector<Destination> destinations_;
   double bid_weight_;

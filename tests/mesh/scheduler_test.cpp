@@ -25,6 +25,19 @@ TEST(SchedulerTest, ServesClassesInOrderAndTheOldestOfEachFirst) {
   EXPECT_EQ(scheduler.get_delay(), 0ms);
 }
 
+TEST(SchedulerTest, AnOverdueManagementReplyPassesEvenEssentialVideo) {
+  const PacketPointer reply = make_test_packet({.kind = PacketKind::kManagementReply});
+  const PacketPointer video = make_test_packet({.priority = Priority::kEssential}, 1s);
+  Scheduler scheduler;
+  scheduler.push(kNow, reply);
+  scheduler.push(kNow, video);
+  scheduler.drop_expired_packets(kNow + kManagementYieldTime);
+  EXPECT_EQ(scheduler.peek(0), video.get());
+  scheduler.drop_expired_packets(kNow + 2 * kManagementYieldTime);
+  EXPECT_EQ(scheduler.pop(0), reply);
+  EXPECT_EQ(scheduler.pop(0), video);
+}
+
 TEST(SchedulerTest, ListsGatewaysByTheirFirstPacket) {
   Scheduler scheduler;
   scheduler.push(kNow, make_test_packet({.gateway = 0}));
