@@ -15,7 +15,7 @@ Rejected options were weighed on paper, unless they have a figure.
 | Withhold every confirmation while any camera that was live is not | One unrelated failure among 2,500 cameras, in a soak of 600 s, would revert a whole wave |
 | The leader remembers each node's cameras | `apply` restarts gateways, and a new leader would confirm anything |
 | The node checks its own counters | It cannot tell "routed around" from "broken", and a broken release would judge itself |
-| The leader sends the node's cameras with the change, and the node stores them with its trial | Chosen: 5 bytes a camera, and the leader still keeps no state |
+| The leader sends the node's cameras with the change, and the node stores them with its trial | Chosen: 6 bytes a camera, and the leader still keeps no state |
 
 - **Video** counts after 3 s without a stall, at the earlier quality. A crippled relay passes a picture now and then, so one sample is no proof.
 - **Blame.** A camera's status that names its source excuses the relays. Nothing else does: the first silent node of a route could locate a fault, but behind a rate of
@@ -34,6 +34,29 @@ Rejected options were weighed on paper, unless they have a figure.
 - "A relay that `status` shows as up was up." A removed relay still counted as up when its row returned, so `apply --ssh` called it lost. Nodes that the leader cannot reach are now left out.
 - "15 s without a proof is a failure." A good release on the lossy chain reverted on 2 of 32 runs, because late orders made three outages in a row. The timeout now starts again with each restart on the route, and no trial
   fails while its video arrives. Of 60 runs, half with power losses, all then ended with the release. In two of those with power losses, one node reverted something on the way; that was not traced.
+
+## A stall just before the order
+
+`test_a_video_source_that_sends_nothing_reverts` failed in a loaded run. The test before it had reverted a rate of 0.06 Mbit/s, and its camera went on stalling about once a second for 3 to 7 s. With no proof
+in the 3 s before its order, its baseline was empty, and the wrong source was confirmed. That pair of tests reproduced it in 1 of 6 runs, and `apply` then exited with 0. Any stall had that effect.
+
+| option | verdict |
+| --- | --- |
+| A first wave waits 18 s after a revert | Kept, since it also protects relays. It covers no other stall. |
+| Expect a proof from every camera that had a picture | A harmless change would revert on a route that never gives one |
+| A camera with a proof in the last 8 s and a picture in the last 3 s must have a proof again | Chosen, for relays too |
+| Otherwise a camera node with a picture in the last 15 s must send a picture after its soak | Chosen. A failure of its source since that picture cancels it. |
+
+## Replies behind a crippled relay
+
+`test_a_rate_that_carries_calls_but_no_video_reverts` often reverted because no gateway had called. A reply ranked 400 ms behind its origin and expired at 1.5 s, so a queue that is that long never sent it.
+
+| a reply ranks | runs that ended with "no gateway called" |
+| --- | --- |
+| 400 ms late, as before | 6 of 7; 2 of 6 before that day's changes to bids |
+| From an age of 400 ms, as essential video | 9 of 12. The queue probably is essential video. |
+| From 400 ms, as control traffic | 0 of 20, but it passes video that a reply is meant to yield to |
+| From 800 ms, as control traffic (chosen) | 0 of 16 |
 
 ## Rejoining (415)
 

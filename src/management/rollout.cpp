@@ -224,8 +224,7 @@ Duration Rollout::get_soak(Track track) const {
   return track == kFiles ? std::clamp(soak, kMinFilesSoak, kMaxFilesSoak) : soak;
 }
 
-std::vector<ExpectedVideo> Rollout::list_expected_video(NodeId node, MonotonicTime proof_time) const {
-  std::vector<ExpectedVideo> cameras = video_.list_proven_video(node, proof_time);
+std::vector<ExpectedVideo> Rollout::filter_expected_video(std::vector<ExpectedVideo> cameras) const {
   std::erase_if(cameras, [&](const ExpectedVideo& video) {
     return std::ranges::any_of(video_.get_observation(video.camera).route,
                                [&](NodeId relay) { return !indexes_.contains(relay); });
@@ -271,7 +270,7 @@ Rollout::TrialHealth Rollout::check_trial(MonotonicTime now, std::uint32_t index
   }
   if (!can_stop_video) return health;
   // Cameras that have moved to this node since count too.
-  std::vector<ExpectedVideo> cameras = list_expected_video(node, start_time);
+  std::vector<ExpectedVideo> cameras = filter_expected_video(video_.list_proven_video(node, start_time));
   std::ranges::copy(slot.baseline.cameras, std::back_inserter(cameras));
   const MonotonicTime recovery_time = start_time + kChangeEffectDelay + VideoMonitor::kProofDuration;
   health.is_idle_relay = node.role == Role::kRelay && slot.baseline.has_restart && !video_.is_carrying_video(node);
@@ -512,7 +511,7 @@ std::optional<std::pair<NodeId, SyncRequest>> Rollout::take_due_call(MonotonicTi
     entry.has_sent_change = {request->files || request->activated_files_serial != 0,
                              request->activated_release_serial != 0};
     if (entry.has_sent_change[kFiles] || entry.has_sent_change[kRelease])
-      request->expected_video = list_expected_video(state_.bundle->nodes[index].id, now - VideoMonitor::kProofDuration);
+      request->expected_video = filter_expected_video(video_.list_baseline_video(state_.bundle->nodes[index].id, now));
     entry.step_count = now - entry.call_time > 2 * kMinPollInterval ? 1 : entry.step_count + 1;
     entry.call_time = now;
     entry.silence_time = std::min(entry.silence_time, now);

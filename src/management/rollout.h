@@ -126,7 +126,7 @@ class Rollout {
   // Requires a status with a trial on `track`.
   [[nodiscard]] TrialHealth check_trial(MonotonicTime now, std::uint32_t index, Track track) const;
   // Without the cameras that a removal cuts off.
-  [[nodiscard]] std::vector<ExpectedVideo> list_expected_video(NodeId node, MonotonicTime proof_time) const;
+  [[nodiscard]] std::vector<ExpectedVideo> filter_expected_video(std::vector<ExpectedVideo> cameras) const;
   // Of the nearest unreachable nodes behind this one that lack their files.
   [[nodiscard]] std::vector<NeighborTicket> list_region_tickets(MonotonicTime now, std::uint32_t index) const;
   // Makes the neighbors that a trial has dropped answer a call, or holds their own files back if it has failed.

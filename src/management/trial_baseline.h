@@ -10,6 +10,8 @@ struct ExpectedVideo {
   CameraId camera = 0;
   // Otherwise its substream suffices.
   bool needs_main_stream = false;
+  // It had no proof, so any picture counts as one.
+  bool is_intermittent = false;
   bool operator==(const ExpectedVideo&) const = default;
 };
 

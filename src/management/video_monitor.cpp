@@ -5,6 +5,11 @@
 namespace ridgeline {
 namespace {
 
+// Exceeds a stall for a new route or a relay's restart.
+constexpr Duration kMaxBaselinePictureAge = 15s;
+// A stall of promise 5's 5 s, and the time until the next proof.
+constexpr Duration kMaxInterruptedProofAge = 5s + VideoMonitor::kProofDuration;
+
 // Only a camera's status gives these causes, so its route works.
 bool is_source_failure(std::optional<GapCause> cause) {
   return cause == GapCause::kCameraSilent || cause == GapCause::kSourceDamaged || cause > GapCause::kWaitingForKeyframe;
@@ -30,11 +35,12 @@ void VideoMonitor::add_samples(MonotonicTime now, std::vector<CameraObservation>
     for (const bool needs_main_stream : {false, true}) {
       const std::optional<GapCause> cause = observation.find_cause(needs_main_stream);
       // A node switches off only a camera whose video works.
-      camera.video.at(needs_main_stream ? 1 : 0)
-          .add_sample(now, !was_interrupted && (!cause || cause == GapCause::kReserve));
+      const bool has_video = !cause || cause == GapCause::kReserve;
+      const std::size_t index = needs_main_stream ? 1 : 0;
+      camera.video.at(index).add_sample(now, !was_interrupted && has_video);
+      if (has_video || is_source_failure(cause)) camera.picture_times.at(index) = has_video ? now : kDistantPast;
       if (cause == GapCause::kReserveWaking) camera.wake_time = now;
-      camera.route.at(needs_main_stream ? 1 : 0)
-          .add_sample(now, !was_interrupted && (!cause || is_source_failure(cause)));
+      camera.route.at(index).add_sample(now, !was_interrupted && (!cause || is_source_failure(cause)));
     }
     std::vector<MonotonicTime> hop_times;
     hop_times.reserve(observation.route.size());
@@ -65,6 +71,23 @@ std::vector<ExpectedVideo> VideoMonitor::list_proven_video(NodeId node, Monotoni
   return result;
 }
 
+std::vector<ExpectedVideo> VideoMonitor::list_baseline_video(NodeId node, MonotonicTime now) const {
+  std::vector<ExpectedVideo> result = list_proven_video(node, now - kProofDuration);
+  const std::ptrdiff_t proven_count = std::ssize(result);
+  for (const ExpectedVideo& video : list_proven_video(node, now - kMaxInterruptedProofAge)) {
+    const auto& [any_stream_time, main_stream_time] = find_camera(video.camera).picture_times;
+    if (any_stream_time >= now - kProofDuration &&
+        !std::ranges::binary_search(result.begin(), result.begin() + proven_count, video.camera, {},
+                                    &ExpectedVideo::camera))
+      result.push_back({video.camera, video.needs_main_stream && main_stream_time == any_stream_time});
+  }
+  if (!result.empty() || node.role != Role::kCamera) return result;
+  const auto& [any_stream_time, main_stream_time] = find_camera(node.index).picture_times;
+  if (any_stream_time >= now - kMaxBaselinePictureAge)
+    result.push_back({node.index, main_stream_time == any_stream_time, /*is_intermittent=*/true});
+  return result;
+}
+
 bool VideoMonitor::is_carrying_video(NodeId relay) const {
   return std::ranges::any_of(list_proven_video(relay, sample_time_), [&](const ExpectedVideo& video) {
     const Camera& camera = cameras_.at(video.camera);
@@ -75,7 +98,9 @@ bool VideoMonitor::is_carrying_video(NodeId relay) const {
 
 MonotonicTime VideoMonitor::get_proof_time(NodeId node, const ExpectedVideo& video) const {
   const Camera& camera = find_camera(video.camera);
-  return (node.role == Role::kCamera ? camera.video : camera.route).at(video.needs_main_stream ? 1 : 0).end_time;
+  const std::size_t index = video.needs_main_stream ? 1 : 0;
+  if (video.is_intermittent) return camera.picture_times.at(index);
+  return (node.role == Role::kCamera ? camera.video : camera.route).at(index).end_time;
 }
 
 const VideoMonitor::Camera& VideoMonitor::find_camera(CameraId camera) const {

@@ -34,8 +34,11 @@ class VideoMonitor {
   void add_samples(MonotonicTime now, std::vector<CameraObservation> observations);
 
   // The cameras that are `node` or whose last route crosses it, if they have a proof since `time` or are waking from
-  // the reserve mode.
+  // the reserve mode. Sorted by camera.
   [[nodiscard]] std::vector<ExpectedVideo> list_proven_video(NodeId node, MonotonicTime time) const;
+  // The video that a change of `node` at `now` must preserve: what has a recent proof, or has recovered from a short
+  // stall since one. Otherwise a camera node's own recent pictures, unless its source has failed since.
+  [[nodiscard]] std::vector<ExpectedVideo> list_baseline_video(NodeId node, MonotonicTime now) const;
   // When the last proof of `video` ended. A relay is not to blame for a camera's source, so for a `node` that is one,
   // the camera's reports that its source has failed count as video.
   [[nodiscard]] MonotonicTime get_proof_time(NodeId node, const ExpectedVideo& video) const;
@@ -58,9 +61,11 @@ class VideoMonitor {
     CameraObservation observation;
     // Since when each relay of its route has been on it.
     std::vector<MonotonicTime> hop_times;
-    // Both are indexed by ExpectedVideo::needs_main_stream.
+    // These three are indexed by ExpectedVideo::needs_main_stream.
     std::array<Proof, 2> video;
     std::array<Proof, 2> route;
+    // The last samples with video. A failure of the source resets them.
+    std::array<MonotonicTime, 2> picture_times{kDistantPast, kDistantPast};
     MonotonicTime wake_time = kDistantPast;
 
     // kNever if `relay` is not on its route.

@@ -351,6 +351,42 @@ TEST_F(TrialHealthTest, ExpectsNoVideoThatWasMissingBefore) {
   EXPECT_THAT(finish_files(), IsEmpty());
 }
 
+TEST_F(TrialHealthTest, ExpectsIntermittentVideoFromACameraThatHadNoProof) {
+  files[kFirstRelay].node = "bursts";
+  settings.accepts_outage = true;
+  publish_files();
+  ASSERT_THAT(finish_files(), IsEmpty());
+  settings.accepts_outage = false;
+  files[kCamera].node = "harmless";
+  publish_files();
+  EXPECT_THAT(finish_files(), IsEmpty());
+  for (const char* setting : {"no video", "only substream"}) {
+    files[kCamera].node = setting;
+    publish_files();
+    EXPECT_THAT(finish_files(), ElementsAre(testing::StartsWith("camera:0 reverted: the video"))) << setting;
+  }
+}
+
+TEST_F(TrialHealthTest, ExpectsTheVideoOfACameraThatIsStalledAtItsOrder) {
+  source_failure = GapCause::kRadioLoss;
+  run_for(5s);
+  files[kCamera].node = "no video";
+  publish_files();
+  EXPECT_THAT(finish_files(), ElementsAre("camera:0 reverted: the video of camera:0 has stopped: camera_silent"));
+}
+
+TEST_F(TrialHealthTest, ARelaysBaselineHasAStalledCameraAsSoonAsItsVideoReturns) {
+  source_failure = GapCause::kRadioLoss;
+  run_for(4s);
+  EXPECT_THAT(video.list_baseline_video(kNodes[kFirstRelay], now), IsEmpty());
+  source_failure.reset();
+  for (int sample_count = 0; sample_count < 10; ++sample_count) {
+    run_for(VideoMonitor::kSampleInterval);
+    EXPECT_THAT(video.list_baseline_video(kNodes[kFirstRelay], now),
+                ElementsAre(ExpectedVideo{.camera = 0, .needs_main_stream = true}));
+  }
+}
+
 TEST_F(TrialHealthTest, ExpectsTheVideoOfACameraThatIsWakingFromReserveMode) {
   source_failure = GapCause::kReserveWaking;
   run_for(5s);
