@@ -78,9 +78,10 @@ class ApplyFaultsTest(FleetTestCase):
         fleet = self.fleet
         fleet.settings = fleet.settings.replace("max_connection_count = ", "max_connection_count = 1")
         fleet.write_plan()
+        process_ids = {site: fleet.get_process_id(site) for site in ("G1", "G2")}
         fleet.start_process("apply", BINARY_DIRECTORY / "ridgeline", "apply", "sites.csv", "output")
         restart_times = []
-        for site, process_id in [(site, fleet.get_process_id(site)) for site in ("G1", "G2")]:
+        for site, process_id in process_ids.items():
             wait_until(lambda: not Path(f"/proc/{process_id}").exists(), f"{site} has stopped")
             restart_times.append(time.monotonic())
         self.assertTrue(fleet.get_json("/status", "G1")["ready"])

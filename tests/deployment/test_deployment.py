@@ -47,7 +47,7 @@ def query_prometheus(expression):
 
 
 class DeploymentTest(unittest.TestCase):
-    """The tests share one installation, whose cameras C1 and C2 each test leaves live."""
+    """The tests of one process share an installation, whose cameras C1 and C2 each test leaves live."""
 
     @classmethod
     def setUpClass(cls):
@@ -55,6 +55,9 @@ class DeploymentTest(unittest.TestCase):
         cls.installation = Installation(Path(cls.enterClassContext(tempfile.TemporaryDirectory())))
         cls.addClassCleanup(lambda: [cls.installation.stop_process(name) for name in list(cls.installation.processes)])
         cls.installation.deploy_sites()
+        for gateway in ("G1", "G2"):
+            wait_until(lambda: cls.installation.send_request("/readyz", gateway=gateway)[0] == 200,
+                       f"{gateway} is ready")
 
     def setUp(self):
         self.installation.wait_until_live("C1", "C2")
@@ -62,6 +65,14 @@ class DeploymentTest(unittest.TestCase):
     def tearDown(self):
         for name, process in self.installation.processes.items():
             self.assertIsNone(process.poll(), self.installation.get_log_path(name).read_text())
+        self.assert_no_secret(self.installation.directory.glob("*.log"))
+
+    def assert_no_secret(self, paths, *secrets):
+        """Fails if one of `paths` has one of `secrets` or a key of the registry."""
+        keys = re.findall("[0-9a-f]{64}", (self.installation.output_directory / "registry.toml").read_text())
+        for path in paths:
+            for secret in [*keys, *secrets]:
+                self.assertNotIn(secret.encode(), path.read_bytes(), path)
 
     def assert_chromium_decodes(self, whep_url, login):
         """Fails unless Chromium decodes 20 different pictures over WebRTC, and each is one of the source's."""
@@ -84,7 +95,10 @@ class DeploymentTest(unittest.TestCase):
 
     @contextlib.contextmanager
     def assert_uninterrupted(self, *sites):
-        """Fails if a viewer of `sites` misses a block or sees a stall."""
+        """Fails if a viewer of `sites` misses a block or sees a stall.
+
+        CTest runs a test alone if its name has "interrupts_no_stream".
+        """
         installation = self.installation
         log_path = installation.get_log_path("watch")
         log_path.write_text("")
@@ -294,10 +308,8 @@ class DeploymentTest(unittest.TestCase):
             self.assertEqual(installation.send_request("/api/v1/cameras", token)[0], 401)
 
         wait_until(lambda: "rtsp://127.0.0.1" in installation.get_log_path("C-RTSP").read_text(), "the camera logs")
-        keys = re.findall("[0-9a-f]{64}", (installation.output_directory / "registry.toml").read_text())
-        for path in [*installation.directory.glob("*.log"), *Path("/proc").glob("[0-9]*/cmdline")]:
-            for secret in [*keys, *tokens.values(), *PASSWORDS.values(), VIDEO_PASSWORD]:
-                self.assertNotIn(secret.encode(), path.read_bytes(), path)
+        self.assert_no_secret([*installation.directory.glob("*.log"), *Path("/proc").glob("[0-9]*/cmdline")],
+                              *tokens.values(), *PASSWORDS.values(), VIDEO_PASSWORD)
 
     def test_a_token_that_is_revoked_during_an_apply_is_refused_once_nothing_is_pending(self):
         installation = self.installation
@@ -399,7 +411,8 @@ class DeploymentTest(unittest.TestCase):
         installation = self.installation
         installation.get_log_path("mediamtx").unlink(missing_ok=True)
         directory = installation.output_directory / "mediamtx"
-        installation.start_process("mediamtx", "env", "--chdir", directory,
+        # resume.sh names its locks in TMPDIR by user and port, which are the same in every test's namespaces.
+        installation.start_process("mediamtx", "env", "--chdir", directory, f"TMPDIR={installation.directory}",
                                    f"PATH={BINARY_DIRECTORY}:{os.environ['PATH']}", MEDIAMTX_PATH)
         # SIGINT also ends the commands that it has started.
         self.addCleanup(installation.stop_process, "mediamtx", signal.SIGINT)
@@ -566,6 +579,9 @@ class DeploymentTest(unittest.TestCase):
         installation = self.installation
         for path in ("/healthz", "/readyz"):
             self.assertEqual(installation.send_request(path)[0], 200)
+        # Each has its metrics only after its first report.
+        for site in ("R1", "C1", "A1"):
+            wait_until(lambda: installation.get_node(site).get("battery_percent"), f"{site} has reported")
         metrics = installation.send_request("/metrics", installation.get_operator_token())[1].decode()
         run_command("promtool", "check", "metrics", input=metrics)
         for name in set(re.findall(r"ridgeline_\w+", ALERTS_PATH.read_text())) - {"ridgeline_camera_reduced_quality"}:
