@@ -90,7 +90,9 @@ bool Coordinator::is_phase_over() const {
       return holds_on_hosts(&HostStatus::is_read_back_finished);
     case RunPhase::kCollecting:
       return std::all_of(hosts_.begin() + 1, hosts_.end(), [&](const Host& host) {
-        return host.status.is_collected || (host.is_lost && phase_duration > kCollectionTimeout);
+        // A status can wait for seconds behind the histories of many hosts.
+        const Duration silence = std::min(phase_duration, read_steady_clock() - host.last_status_time);
+        return host.status.is_collected || silence > kCollectionTimeout;
       });
     case RunPhase::kFinished:
       break;
