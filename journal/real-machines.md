@@ -101,3 +101,37 @@ The question: now that slow viewer gateways hand on their cameras and viewers, d
 as pauses. Relays and cameras get 48 hosts, so that their shortage does not hide the answer.
 
 A second cluster asks whether the losses between viewer gateways and viewers end once the hosts' network has room: 48 viewer gateways and 56 hosts of viewers.
+
+| `state`, one run each | 7fe8c76 | f85ef33 | dfd495d, with a power loss |
+| --- | --- | --- | --- |
+| Hosts; cores; viewer gateways; hosts of viewers | 153; 978; 32; 30 | 195; 1,018; 48; 56 | the same |
+| Steal time: mean; highest; hosts over 35% | 9%; 69%; 5 | 13%; 69%; 18 | 24%; 67%; 58 |
+| Viewable; worst 1% (target 0.99) | 0.783; **0.23** | 0.911; **0.08** | 0.688; **0** |
+| Saved when the run ended | 0.990 | 0.959 | 0.810 |
+| Of about 100,000 blocks: lost after decoding; shed; never decoded | 18,040; 1,038; 440 | 2,749; 3,665; 949 | 6,674; 19,047; 1,977 |
+| `slow_reroute`; `understated_age`; `unreported_missing` | 57; 0; 0 | 63; 2; 0 | 93; 1; 8 |
+| Frame to viewer p50; p99, ms (limit 28; 40) | 439; 1,522 | 306; 1,257 | 571; 1,625 |
+| Last frame to decoded, ms: p50; the cameras' p99 at half, 90% and last | 199; 426, 1,339, 2,933 | 214; 471, 1,450, 2,888 | 281; 885, 1,825, 3,325 |
+| Released to viewer, the same | 146; 944, 1,220, 1,452 | 19; 153, 606, 1,333 | 40; 429, 936, 1,413 |
+| Decoded to saved, the same | 67; 254, 397, 1,610 | 42; 168, 410, 1,282 | 93; 335, 1,859, 30,638 |
+| The mean packet: in nodes; in radio queues; on the air, ms | 117; 15; 25 | 135; 17; 26 | 181; 21; 26 |
+| Computing; waiting for a CPU, % of a core: relay | 1.5; 8.4 | 1.4; 12.5 | 1.3; 17.7 |
+| Gateway | 127; 35 | 99; 44 | 103; 69 |
+| Archive node; and for its disk | 73; 48; 69 | 75; 64; 81 | 64; 67; 96 |
+
+The limit for the video is 15.9 Gbit/s, and the load 7.7. The layout and the code both changed between the first two runs, so neither's gain is known by itself.
+
+- **The wired side no longer dominates.** In the second run, losses after decoding fell to a sixth, and the median from release to viewer to 19 ms.
+- **The last cameras are last because their relays wait for a CPU.** Two hosts of relays had 52 and 69% steal time, and each runs a 48th of all relays and cameras, with whole routes.
+  All ten worst cameras waited for a CPU, and shedding was their largest loss. One such host exceeds the worst 1% by itself, so the target needs hosts without such steal time.
+  Those hosts had 6 cores instead of 8. The allocation [takes that wait for congestion](gateway-moves.md), which also costs the valley on 20 cores.
+- One `understated_age` was examined: the age was 150 ms too low, at a viewer whose history has pauses of 200 ms then. The process probably stalled between computing and recording it.
+
+**The power loss** hit a radio gateway's host and an archive host 7 s into the measurement, for 9 s. The viewable ratio was 0.75 at the start and 0.63 before the loss, and at least 0.62 after it,
+so steal time hides its cost. Both nodes rejoined, and nothing was corrupt, late or saved without a quorum. **The run does not show "no violation".**
+
+Its report has 3,483 `saved_lost`, which the test bed caused. The coordinator gave up on seven hosts of viewers while it collected histories, and with them on part of the read-back. Of 182,931 saved blocks,
+its files lacked 3,538, and those hosts' own files had 3,517 of them. The other 21 belong to cameras that were read in the read-back's first 1.1 s, while blocks were still being saved, and the check excuses 55 blocks.
+Their times of saving were not recovered, so that explanation is unproved. The coordinator now waits for 20 s of silence; that change has not run at this size.
+
+Three further runs did not start: two met processes of the previous run on the same ports, and one needed more disk space for its drain. The three clusters took about 370 core-hours.

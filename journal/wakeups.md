@@ -105,3 +105,19 @@ in percent. Most of the others are one for each aggregate, at its ack or its tim
 An idle relay still wakes for each neighbor's beacon. Routine beacons could use the second socket too, which was not tried.
 
 The link layer is no smaller. It gained 15 constants and 3 flags.
+
+## Against 0.8.0 on a host with nothing else
+
+`up scenarios/valley.toml --seed 9413 --duration-s 12 --set warmup_s=8 --set drain_s=2`, alternating, with `taskset` for 20 cores. The first pair's runs on 32 cores had steal time.
+
+| | 0.8.0 | 1eee424 |
+| --- | --- | --- |
+| Frame p50, ms | 246, 158, 170 | 213, 116, 116 |
+| Frame p99, ms | 651, 410, 466 | 536, 251, 248 |
+| Relay cores | 16.2, 16.5, 16.6 | 16.9, 17.3, 17.3 |
+| Relays' wake-ups, millions | 3.1, 3.8, 3.6 | 2.6, 3.6, 3.6 |
+| On 20 cores: viewable | 0.83, 0.91, 0.98 | **0.80, 0.72, 0.77** |
+| Blocks shed there | 248, 307, 0 | 650, 2,314, 2,040 |
+
+In another benchmark, on seed 9277, 3bc71d5 had 123; 256 ms and 17.2 cores. So deferred acks gain at most a few milliseconds and no CPU time: a full host turns saved wake-ups into smaller batches.
+On 20 cores, the loss is shedding: the allocation takes the wait for a CPU for a shortage of airtime, where 0.8.0 lets the delay grow.
