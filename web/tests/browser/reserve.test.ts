@@ -23,7 +23,9 @@ describe("a camera in reserve mode", () => {
 
   it("shows its stills in the overview, and wakes once it is opened", async (test) => {
     await waitForReserve();
-    const page = await fixture.openConsole(test, "#/overview");
+    // openConsole() passes the wall, which would watch the camera.
+    const page = await fixture.openPage(test);
+    await page.goto(`${cluster.gateways[0]}/#${new URLSearchParams({ token: cluster.token, view: "#/overview" })}`);
     const tile = page.locator(`.picture[data-camera="0"]`);
     await tile.getByRole("img", { name: "Still" }).waitFor();
     const firstTime = (await getCamera()).last_picture;
