@@ -13,15 +13,15 @@ from measure import RUNNABLE_SCENARIOS, TARGETS
 from measurement import ROOT, Result, Run, count_cores, describe_hardware, execute_run, format_overrides
 
 CURRENT_VERSION = "current"
-BASELINE_COMMITS = {"0.4.0": "612a236", "0.1.0": "1f33acc"}
-# The baselines' emulator passes 5% of the frames in a fade, and queues 1 s.
-BASELINE_RADIO = ("radio.fade_loss=0.95", "radio.queue_frames=5000")
+BASELINE_COMMITS = {"0.8.0": "5d6cdc4", "0.1.0": "1f33acc"}
+# The emulator of 0.1.0 passes 5% of the frames in a fade, and queues 1 s.
+FIRST_VERSION_RADIO = ("radio.fade_loss=0.95", "radio.queue_frames=5000")
 SHORT_RUN = ("duration_s=20",)
 REPEAT_COUNT = 3
-# Four fifths and half of the 17.5 cores that 0.4.0 keeps busy on the reference host.
-CORE_LIMITS = [14, 9]
-
-REAL_TIME_SCENARIOS = ["valley", "gateway_storm", "gateway_failure_at_peak", "overload", "overload_3x"]
+# Each version runs on the same maps.
+FIRST_COMPARISON_SEED = 9601
+# Fewer than the valley keeps busy on the reference host.
+SCARCE_CORE_COUNT = 20
 
 GOODPUT_MAP = Path(__file__).with_name("goodput_map.toml")
 LOAD_FACTORS = [0.3, 0.5, 0.7, 0.85, 1.0, 1.4, 2.0, 3.0, 4.0]
@@ -39,10 +39,10 @@ LOADS_OVER_LIMIT = [0.3, 0.5, 0.7, 0.9, 1.25, 2.0, 3.0]
 
 FIELDS = ["viewable_ratio", "viewable_ratio_p1", "live_ratio_p1", "longest_freeze_ms", "frame_latency_ms.p50",
           "frame_latency_ms.p99", "violations"]
-SECTION_FIELDS = {"scenarios": ["watched_viewable_ratio", "saved_ratio"],
+SECTION_FIELDS = {"scenarios": ["watched_viewable_ratio", "saved_ratio", "captured_mbit_s", "capacity_limit_mbit_s",
+                                "time_budget.frame_latency_limit_ms.p99"],
                   "goodput": ["goodput_over_bound"],
                   "overload": ["captured_mbit_s", "shown_mbit_s", "capacity_limit_mbit_s"],
-                  "real_time": ["frame_drops.kernel", "cpu_cores.relay"],
                   "versions": ["cpu_cores", "cpu_cores.relay", "radio_cost_over_floor"]}
 
 
@@ -63,6 +63,7 @@ class Job:
     scenario: Path
     overrides: tuple[str, ...] = ()
     has_random_seed: bool = False
+    seed: int | None = None
     runtime: str = "simulate"
     version: str = CURRENT_VERSION
     core_count: int | None = None
@@ -79,24 +80,23 @@ def get_scenario_path(name: str) -> Path:
 
 def list_version_jobs() -> list[Job]:
     """In this order the versions alternate."""
-    cases: list[tuple[str, int | None, list[str]]] = [
-        ("valley", None, [*BASELINE_COMMITS]), ("relay_failures", None, ["0.4.0"]),
-        ("gateway_failure", None, ["0.4.0"]), *(("valley", limit, ["0.4.0"]) for limit in CORE_LIMITS)]
-    return [Job(f"versions/{name}{f' on {limit} cores' if limit else ''}/{version}/{index}", get_scenario_path(name),
-                (BASELINE_RADIO if version == CURRENT_VERSION else ()) + (SHORT_RUN if name == "valley" else ()),
-                runtime="up", version=version, core_count=limit)
-            for name, limit, baselines in cases for index in range(REPEAT_COUNT)
-            for version in [CURRENT_VERSION, *baselines]]
+    cases: list[tuple[str, str, int | None]] = [("valley", "0.8.0", None),
+                                                (f"on {SCARCE_CORE_COUNT} cores", "0.8.0", SCARCE_CORE_COUNT),
+                                                ("on the radios of 0.1.0", "0.1.0", None)]
+    return [Job(f"versions/{name}/{version}/{index}", get_scenario_path("valley"),
+                SHORT_RUN + (FIRST_VERSION_RADIO if (baseline, version) == ("0.1.0", CURRENT_VERSION) else ()),
+                seed=FIRST_COMPARISON_SEED + index, runtime="up", version=version, core_count=core_count)
+            for name, baseline, core_count in cases for index in range(REPEAT_COUNT)
+            for version in (baseline, CURRENT_VERSION)]
 
 
 def list_jobs() -> list[Job]:
-    return [*(Job(f"scenarios/{name}/{index}", get_scenario_path(name), has_random_seed=index > 0)
+    return [*(Job(f"scenarios/{name}/{index}", get_scenario_path(name), has_random_seed=True)
               for name in RUNNABLE_SCENARIOS for index in range(REPEAT_COUNT)),
             *(Job(f"goodput/{design}/{load}", GOODPUT_MAP, (f"radio.load_factor={load}", *overrides))
               for design, overrides in DESIGNS.items() for load in LOAD_FACTORS),
             *(Job(f"overload/{kind}/{load}", scenario, overrides, load_over_limit=load)
               for kind, (scenario, overrides) in RADIO_KINDS.items() for load in LOADS_OVER_LIMIT),
-            *(Job(f"real_time/{name}/0", get_scenario_path(name), runtime="up") for name in REAL_TIME_SCENARIOS),
             *list_version_jobs()]
 
 
@@ -125,7 +125,7 @@ def compute_bitrate_kbit_s(program: Path, scenario: Path, arguments: list[str], 
 
 
 def execute_job(job: Job, program: Path, options: argparse.Namespace) -> Record:
-    seed = random.randrange(1000, 1_000_000) if job.has_random_seed else None
+    seed = random.randrange(1000, 1_000_000) if job.has_random_seed else job.seed
     arguments = format_overrides(job.overrides) + ([] if seed is None else ["--seed", str(seed)])
     if job.load_over_limit is not None:
         bitrate_kbit_s = compute_bitrate_kbit_s(program, job.scenario, arguments + format_overrides(options.set),
@@ -135,12 +135,12 @@ def execute_job(job: Job, program: Path, options: argparse.Namespace) -> Record:
         arguments += ["--threads", str(max(1, count_cores() // options.jobs))]
     run = Run(job.scenario, job.name.replace(" ", "_"), arguments, job.runtime, program, job.core_count)
     result = execute_run(run, options, keeps_history=True)
-    if result.report and job.version != CURRENT_VERSION:
+    if result.report and "frame_latency_ms" not in result.report:
         result.report["frame_latency_ms"] = compute_baseline_frame_latency(result)
     result.delete_history()
 
     fields = FIELDS + SECTION_FIELDS[job.get_section()]
-    if job.get_section() in ("scenarios", "real_time"):
+    if job.get_section() == "scenarios":
         fields += TARGETS[job.scenario.stem]
     figures = {field: None if (figure := result.get_figure(field)) is None else round(figure, 6) for field in fields}
     return Record(job=job.name, seed=seed, hardware=describe_hardware(), is_check_passed=result.is_check_passed,

@@ -1,23 +1,28 @@
 """Writes the generated tables of docs/results.md, and its plots, from the records of the runs."""
 
+import json
 from collections import defaultdict
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from measure import TARGETS, format_bounds, format_range, meets_target
-from measurement import format_table, replace_section
+from measurement import ROOT, format_table, replace_section
 from results_jobs import Record
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 # Header and decimal places, by report field.
-COLUMNS = {"viewable_ratio": ("viewable", 4), "viewable_ratio_p1": ("viewable, worst 1%", 3),
-           "live_ratio_p1": ("live, worst 1%", 3), "longest_freeze_ms": ("longest freeze, ms", 0),
-           "frame_latency_ms.p50": ("frame p50, ms", 0), "frame_latency_ms.p99": ("frame p99, ms", 0)}
-VERSION_COLUMNS = {**{field: COLUMNS[field] for field in COLUMNS if field.startswith(("viewable", "frame"))},
-                   "cpu_cores.relay": ("relay cores", 1), "cpu_cores": ("all cores", 1),
-                   "radio_cost_over_floor": ("airtime", 2), "violations": ("violations", 0)}
+VIEWABLE_COLUMNS = {"viewable_ratio": ("viewable", 4), "viewable_ratio_p1": ("worst 1%", 3)}
+SCENARIO_COLUMNS = {**VIEWABLE_COLUMNS, "live_ratio_p1": ("live, worst 1%", 3),
+                    "frame_latency_ms.p99": ("frame p99, ms", 0),
+                    "time_budget.frame_latency_limit_ms.p99": ("its limit", 0)}
+VERSION_COLUMNS = {**VIEWABLE_COLUMNS, "frame_latency_ms.p50": ("frame p50, ms", 0),
+                   "frame_latency_ms.p99": ("frame p99, ms", 0), "cpu_cores.relay": ("relay cores", 1),
+                   "cpu_cores": ("all cores", 1), "radio_cost_over_floor": ("airtime", 2),
+                   "violations": ("violations", 0)}
+# The viewable ratio of 0.8.0 and, where known, that of its worst 1%, by scenario.
+RELEASED_FIGURES: dict[str, list[float]] = json.loads((ROOT / "docs" / "results-0.8.0.json").read_text())
 
 # By the job name's components between the section and the last one.
 Groups = dict[tuple[str, ...], list[Record]]
@@ -48,16 +53,34 @@ def describe_misses(scenario: str, records: list[Record]) -> str:
     return "; ".join(misses) or f"none in {len(records)}"
 
 
-def format_section(section: str, groups: Groups) -> str:
-    is_comparison = section == "versions"
-    columns = VERSION_COLUMNS if is_comparison else COLUMNS
-    headers = [header for header, _ in columns.values()]
-    rows = [[*key, *(format_figures(records, field, decimal_count) for field, (_, decimal_count) in columns.items()),
-             str(len(records)) if is_comparison else describe_misses(key[0], records)]
-            for key, records in groups.items()]
-    header = ["scenario", "version", *headers, "runs"] if is_comparison else ["scenario", *headers, "missed targets"]
+def format_cells(records: list[Record], columns: dict[str, tuple[str, int]]) -> list[str]:
+    return [format_figures(records, field, decimal_count) for field, (_, decimal_count) in columns.items()]
+
+
+def format_load_over_limit(records: list[Record]) -> str:
+    return format_range([round(offered / limit, 2) if (limit := record["figures"].get("capacity_limit_mbit_s"))
+                         and (offered := record["figures"]["captured_mbit_s"]) else None for record in records], "–")
+
+
+def format_scenario_table(groups: Groups) -> str:
+    return format_table(
+        ["scenario", "load over limit", "0.8.0", *(header for header, _ in SCENARIO_COLUMNS.values()),
+         "missed targets"],
+        [[scenario, format_load_over_limit(records),
+          "; ".join(f"{ratio:g}" for ratio in RELEASED_FIGURES.get(scenario, [])),
+          *format_cells(records, SCENARIO_COLUMNS), describe_misses(scenario, records)]
+         for (scenario,), records in groups.items()])
+
+
+def format_version_table(groups: Groups) -> str:
+    return format_table(["case", "version", *(header for header, _ in VERSION_COLUMNS.values()), "runs"],
+                        [[*key, *format_cells(records, VERSION_COLUMNS), str(len(records))]
+                         for key, records in groups.items()])
+
+
+def format_hardware(groups: Groups) -> str:
     hardware = sorted({record["hardware"] for records in groups.values() for record in records})
-    return f"{format_table(header, rows)}\n\nHardware: {'; '.join(hardware)}."
+    return f"Hardware: {'; '.join(hardware)}."
 
 
 def create_figure(width_inches: float) -> "Figure":
@@ -115,9 +138,10 @@ def write_goodput_plot(groups: Groups, path: Path) -> None:
 
 
 def write_page(records: list[Record], page: Path) -> None:
-    for section in ("scenarios", "real_time", "versions"):
+    for section, format_groups in (("scenarios", format_scenario_table), ("versions", format_version_table)):
         groups = group_records(records, section)
-        replace_section(page, section, format_section(section, groups) if groups else "Not measured.")
+        text = f"{format_groups(groups)}\n\n{format_hardware(groups)}" if groups else "Not measured."
+        replace_section(page, section, text)
     for section, write_plot in (("goodput", write_goodput_plot), ("overload", write_overload_plot)):
         if groups := group_records(records, section):
             write_plot(groups, page.with_name(f"{section}.svg"))

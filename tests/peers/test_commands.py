@@ -72,7 +72,7 @@ class SimulationCommandTest(unittest.TestCase):
         self.run_tool("results.py", "--page", page, "--merge", *shards, shards[0])
         records = list(map(json.loads, page.with_suffix(".jsonl").read_text().splitlines()))
         self.assertEqual([record["job"].rpartition("/")[2] for record in records], ["0", "1", "2", "0.3", "4.0"])
-        self.assertEqual([record["seed"] is None for record in records[:3]], [True, False, False])
+        self.assertEqual([record["seed"] is None for record in records], [False, False, False, True, True])
         self.assertRegex(page.read_text(), r"chain_86_percent .*`frame_latency_ms.p99` \S+ \(≤ 300\) in 3/3")
 
     def test_sweep_rewrites_only_the_tables_of_its_page(self):
