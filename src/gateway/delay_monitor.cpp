@@ -29,6 +29,10 @@ constexpr Duration kRecoveryInterval = 2s;
 // Stalls hurt whatever the load, so kSlowLostTime costs a gateway all its work. Each doubling adds this level again.
 constexpr double kStallLevel = 8;
 constexpr double kMaxLevel = 24;
+// Only the slowest third of the gateways is relieved. Behind this queue of the link most video is late, so it outranks
+// any stalls, which may have ended long ago.
+constexpr Duration kLateDelay = 1s;
+constexpr double kLateLevel = kMaxLevel + kStallLevel;
 // Of the bytes. A delay of fewer is due to the other ends.
 constexpr double kMinorityShare = 0.2;
 constexpr double kMajorityShare = 0.5;
@@ -95,10 +99,12 @@ void DelayMonitor::update_relief_level(MonotonicTime now, Duration shared_delay,
   // A queue that still grows after one step needs a larger one.
   if (is_overloaded && now - step_time_ >= kReliefInterval)
     level += 1 + 2 * std::log2(to_seconds(shared_delay) / to_seconds(kSlowDelay));
+  const bool is_late = is_overloaded && discount_lost_time(shared_delay) >= kLateDelay;
+  level = is_late || own_delay_.relief_level == kLateLevel ? kLateLevel : std::min(level, kMaxLevel);
   if ((is_overloaded || lost_time_ >= kSlowLostTime) && !hold_down_.is_waiting(now)) hold_down_.record_failure(now);
   if (!hold_down_.is_waiting(now) && now - step_time_ >= kRecoveryInterval)
     level = std::min(level - 1, kStallLevel - 1);
-  const auto new_level = static_cast<std::uint8_t>(std::clamp(level, 0.0, kMaxLevel));
+  const auto new_level = static_cast<std::uint8_t>(std::max(level, 0.0));
   if (std::exchange(own_delay_.relief_level, new_level) != new_level) step_time_ = now;
 }
 

@@ -65,5 +65,17 @@ TEST_F(DelayMonitorTest, ReliefOutlastsTheDelayAndLongerAfterARecurrence) {
   }
 }
 
+TEST_F(DelayMonitorTest, LinkThatMakesVideoLateOutranksAnyStallUntilTheHoldDownEnds) {
+  const std::vector peers{make_peer(1500ms, 1, 1), make_peer(1500ms, 1, 1)};
+  run_for(5s, peers, 5s);
+  const int stall_level = monitor.get_own_delay().relief_level;
+  run_for(10min, {});
+  run_for(500ms, peers);
+  run_for(9s, {});
+  EXPECT_GT(monitor.get_own_delay().relief_level, stall_level);
+  run_for(20s, {});
+  EXPECT_EQ(monitor.get_own_delay(), OwnDelay{});
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -57,6 +57,13 @@ INSTANTIATE_TEST_SUITE_P(LongLinks, Campaign,
 INSTANTIATE_TEST_SUITE_P(LateEpochs, Campaign, testing::Values<std::uint64_t>(1700043, 1801373),
                          testing::PrintToStringParamName());
 
+// One of three viewer gateways gets a slow link after the hosts of others have stalled.
+TEST(CampaignScenario, RelievesASlowLinkBeforeAHostThatHasStalled) {
+  for (const std::uint64_t seed : {12000041, 12000045}) {
+    EXPECT_LT(ScenarioRun(generate_steal_scenario(seed), {"drain_s=6"}).get_figure("/longest_freeze_ms"), 5000) << seed;
+  }
+}
+
 // Its farthest camera is about 15 lossy hops of 30 ms away.
 TEST(CampaignScenario, MeetsTheLiveDeadlineOnALongRouteWithoutFaults) {
   const ScenarioRun run(generate_membership_scenario(930268),
