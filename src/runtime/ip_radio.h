@@ -48,12 +48,13 @@ class IpRadio final : public Radio {
   [[nodiscard]] RadioIndex get_radio_index(NodeId neighbor) const override { return device_.get_radio_index(neighbor); }
   void set_link_state(NodeId neighbor, bool is_up) override { device_.set_link_state(neighbor, is_up); }
 
-  // Passes one frame to `node`. Returns false instead at the end of a batch.
-  bool deliver_frame(MonotonicTime now, Node& node) {
+  // Passes one frame to `node`. Returns false instead at the end of a batch. `get_now` returns a MonotonicTime.
+  bool deliver_frame(const auto& get_now, Node& node) {
     is_backlogged_ = batch_frame_count_ == kMaxBatchFrameCount;
-    const std::optional<ReceivedFrame> frame = is_backlogged_ ? std::nullopt : device_.read_frame(now);
+    const std::optional<ReceivedFrame> frame = is_backlogged_ ? std::nullopt : device_.read_frame(get_now());
     batch_frame_count_ = frame ? batch_frame_count_ + 1 : 0;
-    if (frame) node.handle_frame(now, frame->arrival_time, frame->bytes);
+    // The process may have been descheduled before the read, and a ClockBound needs a time after the frame's send.
+    if (frame) node.handle_frame(get_now(), frame->arrival_time, frame->bytes);
     return frame.has_value();
   }
   // Whether the last batch was full, so that more frames may be waiting.

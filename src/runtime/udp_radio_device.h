@@ -32,7 +32,7 @@ class UdpRadioDevice : public RadioDevice {
   Batch deliver_batch(const ProcessClock& clock, Node& node) {
     const std::uint64_t packet_count = transport_.get_received_packet_count();
     bool has_delivered_frame = false;
-    while (radio_.deliver_frame(clock.get_now(), node)) has_delivered_frame = true;
+    while (radio_.deliver_frame([&] { return clock.get_now(); }, node)) has_delivered_frame = true;
     return {transport_.get_received_packet_count() != packet_count, has_delivered_frame};
   }
   // Hands the queued frames to the kernel. Returns when a frame that has left the socket arrives, or kNever.

@@ -1,5 +1,6 @@
 #include <poll.h>
 
+#include <functional>
 #include <thread>
 
 #include "runtime/event_loop.h"
@@ -87,6 +88,27 @@ TEST_F(UdpTest, KeepsFrameBoundariesAndOrderAcrossSegmentedPackets) {
   EXPECT_EQ(sender.flush(), kNever);
   ASSERT_TRUE(receive_frames(receiver, expected.size()));
   EXPECT_EQ(node.frames, expected);
+}
+
+// A camera echoes `now` as a time at or after the gateway's send, and every later age rests on that.
+TEST_F(UdpTest, AFrameThatIsSentWhileItsReceiverIsDescheduledIsNotDatedBeforeItsSend) {
+  // The process is descheduled for 200 ms after its first clock reading. The frame is sent at the end of that time.
+  struct StallingClock final : ProcessClock {
+    [[nodiscard]] MonotonicTime get_now() const override {
+      if (std::exchange(has_stalled, true)) return kStart + 200ms;
+      send_frame();
+      return kStart;
+    }
+    std::function<void()> send_frame;
+    mutable bool has_stalled = false;
+  } clock;
+  clock.send_frame = [&] {
+    sending_transport.send_datagram(kReceiverId, Bytes(10));
+    pollfd input{receiving_transport.get_descriptor(), POLLIN, 0};
+    ASSERT_EQ(::poll(&input, 1, /*timeout=*/10'000), 1);
+  };
+  receiver.deliver_batch(clock, node);
+  EXPECT_THAT(node.frame_times, testing::ElementsAre(kStart + 200ms));
 }
 
 TEST_F(UdpTest, StampsFramesWithTheirArrivalAndDeliversThemInBoundedBatches) {
