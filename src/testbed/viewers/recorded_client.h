@@ -27,7 +27,7 @@ class RecordedClient : public Interface, protected ViewerClient::Listener {
  protected:
   RecordedClient(const NodeContext& context, ViewerId viewer, GatewayId first_gateway, std::uint32_t gateway_count,
                  GatewayId gateway_offset, HistoryWriter& writer, const HistoryClock& clock)
-      : recorder_(viewer, writer, clock),
+      : recorder_(viewer, context.boot_id, writer, clock),
         client_(context, make_config(first_gateway, gateway_count, gateway_offset), *this) {}
 
   // Adds recovered blocks and the substream to `options`.
@@ -54,11 +54,11 @@ class RecordedClient : public Interface, protected ViewerClient::Listener {
     return config;
   }
 
-  void handle_early_frame(MonotonicTime /*now*/, const EarlyFrame& frame, Duration age) override {
-    recorder_.record_early_frame(frame, age);
+  void handle_early_frame(MonotonicTime now, const EarlyFrame& frame, Duration age) override {
+    recorder_.record_early_frame(now, frame, age);
   }
-  void handle_live_block(MonotonicTime /*now*/, const Block& block, Duration age) override {
-    recorder_.record_delivered(block, age);
+  void handle_live_block(MonotonicTime now, const Block& block, Duration age) override {
+    recorder_.record_delivered(now, block, age);
   }
   void handle_recovered_block(MonotonicTime /*now*/, const Block& block, Duration /*age*/) override {
     recorder_.record_recovered(block);

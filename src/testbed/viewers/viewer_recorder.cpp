@@ -16,7 +16,7 @@ void ViewerRecorder::record_unsubscribed(CameraId camera) {
   writer_.write_unsubscribed(clock_.get_testbed_time(), viewer_, camera);
 }
 
-void ViewerRecorder::record_early_frame(const EarlyFrame& frame, Duration age) {
+void ViewerRecorder::record_early_frame(MonotonicTime now, const EarlyFrame& frame, Duration age) {
   const BlockHeader& header = frame.header;
   auto& [run, frame_times] = open_blocks_[{header.camera, header.stream}];
   if (run.block != header.id) frame_times.clear();
@@ -25,12 +25,12 @@ void ViewerRecorder::record_early_frame(const EarlyFrame& frame, Duration age) {
     run = {header.camera, header.stream, header.id, frame.get_index()};
   }
   run.times.push_back(clock_.get_testbed_time());
-  run.last_age = age;
+  run.last_age = advance_age(now, age, run.times.back());
   run.digests.push_back(compute_frame_digest(frame.record.view()));
   if (frame.get_index() == std::ssize(frame_times)) frame_times.push_back(run.times.back());
 }
 
-void ViewerRecorder::record_delivered(const Block& block, Duration age) {
+void ViewerRecorder::record_delivered(MonotonicTime now, const Block& block, Duration age) {
   const BlockHeader& header = block.header;
   const Duration time = begin_event(header.camera, header.stream);
   std::vector<Duration> frame_times;
@@ -39,7 +39,7 @@ void ViewerRecorder::record_delivered(const Block& block, Duration age) {
     if (open_block.unwritten.block == header.id) frame_times = std::exchange(open_block.frame_times, {});
     frame_times.resize(header.frame_count, time);
   }
-  writer_.write_delivered(time, viewer_, block, age, frame_times);
+  writer_.write_delivered(time, viewer_, block, advance_age(now, age, time), frame_times);
 }
 
 void ViewerRecorder::record_recovered(const Block& block) {
