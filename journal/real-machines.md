@@ -125,13 +125,54 @@ The limit for the video is 15.9 Gbit/s, and the load 7.7. The layout and the cod
 - **The last cameras are last because their relays wait for a CPU.** Two hosts of relays had 52 and 69% steal time, and each runs a 48th of all relays and cameras, with whole routes.
   All ten worst cameras waited for a CPU, and shedding was their largest loss. One such host exceeds the worst 1% by itself, so the target needs hosts without such steal time.
   Those hosts had 6 cores instead of 8. The allocation [takes that wait for congestion](gateway-moves.md), which also costs the valley on 20 cores.
-- One `understated_age` was examined: the age was 150 ms too low, at a viewer whose history has pauses of 200 ms then. The process probably stalled between computing and recording it.
 
 **The power loss** hit a radio gateway's host and an archive host 7 s into the measurement, for 9 s. The viewable ratio was 0.75 at the start and 0.63 before the loss, and at least 0.62 after it,
 so steal time hides its cost. Both nodes rejoined, and nothing was corrupt, late or saved without a quorum. **The run does not show "no violation".**
 
 Its report has 3,483 `saved_lost`, which the test bed caused. The coordinator gave up on seven hosts of viewers while it collected histories, and with them on part of the read-back. Of 182,931 saved blocks,
 its files lacked 3,538, and those hosts' own files had 3,517 of them. The other 21 belong to cameras that were read in the read-back's first 1.1 s, while blocks were still being saved, and the check excuses 55 blocks.
-Their times of saving were not recovered, so that explanation is unproved. The coordinator now waits for 20 s of silence; that change has not run at this size.
+[See below](#the-violations-traced).
 
 Three further runs did not start: two met processes of the previous run on the same ports, and one needed more disk space for its drain. The three clusters took about 370 core-hours.
+
+## The violations, traced
+
+From the second series' reports and from local runs. None of the changes has run at full size.
+
+### `understated_age`: the test bed's recorder
+
+The hosts' clocks were within 4 ms, so they do not explain 113 to 150 ms. The client gives an application an age together with its `now`. The recorder dropped that `now`, wrote
+its pending lines, and read the clock again. In the one case whose history survives, a block's last frame and the block got ages 0.5 ms apart, and were recorded 218 ms apart.
+As of its `now`, that age was 67 ms too high.
+
+| `up`, 8 cameras, 40 s, about 14,500 ages a run | `understated_age` | largest true less stated age, ms |
+| --- | --- | --- |
+| Gateways, relays and cameras stall for 10 to 40% of the time, by up to 300 ms | 0 | -2.5 |
+| Viewers too, by SIGSTOP for 200 ms at a time; two runs | 3; 9 | 398; 414 |
+| The same, with the age advanced from `now` to the line's time | 0; 0 | -4.5; -4.6 |
+
+The check is unchanged, and so is each line's time. A viewer that stalls for over 40 ms between the client's test of the age and its own use can therefore still be `late`:
+once in two of those four runs. Reading the path for other stale times found [bug 555](bugs/bug-555-stall-before-a-socket-read-understates-ages.md) in the product.
+
+### `saved_lost`: the read-back's order
+
+- **The read-back could precede a save, but that gives no violation.** It began at the end of the drain, and the check excuses whatever is saved later. On three local hosts with a stalling
+  gateway and archive node, 0, 1 and 5 saved blocks were not read back. They were saved 142 to 210 ms after the drain, and no run had a `saved_lost`.
+- **The 21 blocks fit that.** 19 follow the last block that was read of their camera, and were captured around the end of the drain; two are the 7th block of a camera with unsaved neighbors, so probably backfill.
+  All 16 cameras are among the first 8 of the 50 that their process read. So they were probably among the 55 excused blocks, not among the 3,483 violations. Their times of saving are lost, so for that run this remains an inference.
+- **Now `up` settles first.** The cameras stop, and the read-back starts once no block has been saved for 1 s, or after 30 s. The check judges every block that was saved by then.
+  In three such runs, 4, 13 and 21 blocks were saved after the drain, and all were read back and judged.
+- **A second fault could give a false `saved_lost`.** A host that had been silent for 2 s counted as having finished its read-back. Stopping a viewers' host for a few seconds gave 28. The read-back now waits
+  for 20 s of silence, as the collection of histories does.
+
+### `slow_reroute`: a recording viewer without CPU time
+
+The check calls any 5 s without a picture at either recording viewer `slow_reroute`; no route was involved. Each process of a recording viewer takes 50 cameras, or 150 Mbit/s, on a host with about eight other viewers.
+
+| run | evidence |
+| --- | --- |
+| 195 hosts, 63 violations | In all 8 samples, every block was decoded, and one recording viewer had no `slow_connection` while the other had 13 to 16. They belong to two processes, on hosts with 60 and 59% steal time and 3.8 and 3.5 of 4 cores busy. The ten longest freezes all belong to the first, whose gateway had 2%. |
+| With the power loss, 93 | The 8 samples belong to four processes, on hosts with 38 to 59% steal time. One also had shed blocks. |
+| 153 hosts, 57 | Every block of the 8 samples was decoded. The ten longest freezes belong to four processes. Their hosts were not identified. |
+
+The gateway skipped what those viewers could not read, and they were told so. The violations stand, since the check cannot know that a viewer's host is at fault. A run without them needs viewers' hosts with spare cores.

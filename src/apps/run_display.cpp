@@ -11,8 +11,8 @@ constexpr std::size_t kWindowSampleCount = 5;
 // When standard error is not a terminal.
 constexpr std::size_t kSamplesPerLogLine = 5;
 
-constexpr std::array<std::string_view, 7> kPhaseNames{"loading",      "warm-up",    "running", "draining",
-                                                      "reading back", "collecting", "finished"};
+constexpr std::array<std::string_view, 8> kPhaseNames{"loading",  "warm-up",      "running",    "draining",
+                                                      "settling", "reading back", "collecting", "finished"};
 
 }  // namespace
 

@@ -372,6 +372,13 @@ TEST_F(CheckerTest, AllowsLossOfBlocksSavedAfterDrainOrPastRetention) {
   expect_violations({{"saved_lost", 1}});
 }
 
+TEST_F(CheckerTest, FindsLossOfBlockSavedBetweenDrainAndReadBack) {
+  remove_events(match_block("read_back", 0, 27));
+  set_time(match_block("saved", 0, 27), 29500ms);
+  update_events({{"event", "finished"}}, {{"read_back_start_us", to_us(29500ms)}});
+  expect_violations({{"saved_lost", 1}});
+}
+
 TEST_F(CheckerTest, AllowsEarlySavedOnlyWithinTheHostsClockError) {
   set_time(match_block("durable", 0, 2), 20s);
   set_time(match_block("saved", 0, 2), 20s - 2ms);

@@ -116,6 +116,36 @@ TEST_F(UpTest, HostRejoinsOnItsOldDataAndHistoriesAreMerged) {
   EXPECT_GT(coordinator.read_report()["hosts"][2]["clock_uncertainty_us"], 0);
 }
 
+TEST_F(UpTest, ReadBackIncludesTheBlocksThatAreSavedAfterTheDrain) {
+  // The drain ends at at_s = 5.
+  write_scenario(R"(event = [{ at_s = 3, action = "pause", target = "archive:0", duration_s = 2.5 },
+                             { at_s = 3, action = "pause", target = "archive:1", duration_s = 2.5 }])");
+  Command run(*this, "run", {"--duration-s", "2"});
+  run.expect_intact_video();
+  const json finished = run.list_events("testbed", "finished").at(0);
+  EXPECT_GT(finished.at("read_back_start_us"), run.list_events("testbed", "fault").back()["time_us"]);
+  EXPECT_GT(run.list_events("gateway-0", "saved").back()["time_us"], finished["drain_end_us"]);
+}
+
+TEST_F(UpTest, ReadBackWaitsForAHostThatStallsUntilItCountsAsLost) {
+  const auto make_arguments = [&](int host_index) {
+    std::vector<std::string> arguments = make_host_arguments(host_index, "2");
+    arguments[1] = "--host=" + address_claim.get_hosts().front().name + ":14100=viewer";
+    return arguments;
+  };
+  Command coordinator(*this, "host-0", make_arguments(0));
+  Command viewer_host(*this, "host-1", make_arguments(1));
+  Command relay_host(*this, "host-2", make_arguments(2));
+  ASSERT_TRUE(coordinator.wait_for_events("testbed", "interval", 1)) << coordinator.read_log();
+  viewer_host.get_process().send_signal(SIGSTOP);
+  // The cameras stop with the drain, and the read-back would start at most 2 s later.
+  ASSERT_TRUE(wait_until([&] { return coordinator.find_nodes("camera-").empty(); }));
+  std::this_thread::sleep_for(3s);
+  viewer_host.get_process().send_signal(SIGCONT);
+  coordinator.expect_intact_video();
+  EXPECT_THAT(coordinator.read_log(), HasSubstr("host 1 is lost"));
+}
+
 TEST_F(UpTest, HostsWithDifferentScenariosFailTogether) {
   Command coordinator(*this, "host-0", make_host_arguments(0, "5"));
   Command member(*this, "host-1", make_host_arguments(1, "6"));

@@ -377,7 +377,8 @@ class HistoryBuilder {
       set_interval(fields);
     } else if (event == "finished") {
       history_.is_finished = true;
-      history_.drain_end = history_.read_back_start = fields.get<Time>("drain_end_us");
+      history_.drain_end = fields.get<Time>("drain_end_us");
+      history_.read_back_start = fields.find<Time>("read_back_start_us").value_or(history_.drain_end);
       if (fields.has("retention_start_us")) history_.retention_start = fields.get<Time>("retention_start_us");
       history_.retention_bytes = fields.find<std::uint64_t>("retention_bytes");
       if (fields.has("clock_error_us")) history_.clock_error = fields.get<Time>("clock_error_us");

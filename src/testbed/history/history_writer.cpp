@@ -134,9 +134,10 @@ void HistoryWriter::write_congested(Duration time, Duration start_time, NodeId n
 }
 
 void HistoryWriter::write_finished(Duration time, Duration drain_end, const RetentionBounds& retention,
-                                   Duration clock_error) {
+                                   Duration clock_error, std::optional<Duration> read_back_start) {
   Line line("finished", time);
   line.add("drain_end_us", drain_end.count());
+  if (read_back_start) line.add("read_back_start_us", read_back_start->count());
   if (retention.start) line.add("retention_start_us", retention.start->count());
   if (retention.size_bytes) line.add("retention_bytes", *retention.size_bytes);
   if (clock_error > 0us) line.add("clock_error_us", clock_error.count());

@@ -79,9 +79,9 @@ class HistoryWriter {
   void write_reachable(Duration time, CameraId camera, bool is_reachable);
   // Write a fault before it is applied, and its undo before the node runs again.
   void write_fault(Duration time, std::string_view action, std::span<const NodeId> nodes, bool is_undo);
-  // Last, after the read-back; a history without it never passes.
+  // Last, after the read-back; a history without it never passes. `read_back_start` defaults to `drain_end`.
   void write_finished(Duration time, Duration drain_end, const RetentionBounds& retention = {},
-                      Duration clock_error = {});
+                      Duration clock_error = {}, std::optional<Duration> read_back_start = {});
 
   // Any node with a radio. That radio was busy for `busy_ratio` of the time since `start_time`.
   void write_congested(Duration time, Duration start_time, NodeId node, std::size_t radio, double busy_ratio,

@@ -13,8 +13,6 @@ namespace ridgeline {
 namespace {
 
 constexpr Duration kLostHostTimeout = 2s;
-// How long the end of the run waits for a lost host's history.
-constexpr Duration kCollectionTimeout = 20s;
 constexpr Duration kProgressInterval = 1s;
 
 void add_metrics(RoleMetrics& sum, const RoleMetrics& metrics, bool includes_gauges) {
@@ -70,7 +68,24 @@ bool Coordinator::holds_on_hosts(bool HostStatus::*condition) const {
   return std::ranges::all_of(hosts_, [&](const Host& host) { return host.is_lost || host.status.*condition; });
 }
 
-bool Coordinator::is_phase_over() const {
+double Coordinator::count_saved_blocks() const {
+  double block_count = 0;
+  for (const Host& host : hosts_) {
+    const auto gateways = host.status.totals.find(Role::kGateway);
+    if (gateways == host.status.totals.end()) continue;
+    const auto counter = gateways->second.find("archive_blocks_saved_total");
+    if (counter != gateways->second.end()) block_count += counter->second;
+  }
+  return block_count;
+}
+
+bool Coordinator::is_any_member_awaited() const {
+  return std::any_of(hosts_.begin() + 1, hosts_.end(), [&](const Host& host) {
+    return is_host_awaited(read_steady_clock(), orders_.phase, phase_start_time_, host.status, host.last_status_time);
+  });
+}
+
+bool Coordinator::is_phase_over() {
   const Duration phase_duration = read_steady_clock() - phase_start_time_;
   switch (orders_.phase) {
     case RunPhase::kLoading:
@@ -86,14 +101,12 @@ bool Coordinator::is_phase_over() const {
       return get_time() >= interval_end_;
     case RunPhase::kDraining:
       return get_time() >= interval_end_ + plan_.scenario.drain;
+    case RunPhase::kSettling:
+      return !plan_.options.records_history || settling_.poll(read_steady_clock(), count_saved_blocks());
     case RunPhase::kReadingBack:
-      return holds_on_hosts(&HostStatus::is_read_back_finished);
+      return hosts_[0].status.is_read_back_finished && !is_any_member_awaited();
     case RunPhase::kCollecting:
-      return std::all_of(hosts_.begin() + 1, hosts_.end(), [&](const Host& host) {
-        // A status can wait for seconds behind the histories of many hosts.
-        const Duration silence = std::min(phase_duration, read_steady_clock() - host.last_status_time);
-        return host.status.is_collected || silence > kCollectionTimeout;
-      });
+      return !is_any_member_awaited();
     case RunPhase::kFinished:
       break;
   }
@@ -114,11 +127,13 @@ void Coordinator::enter_next_phase() {
     run.origin_utc = UtcTime{orders_.start_utc};
     writer_.write_interval(get_time(), run);
   }
+  if (orders_.phase == RunPhase::kReadingBack) read_back_start_ = get_time();
   if (orders_.phase == RunPhase::kFinished) {
     const Duration clock_uncertainty =
         std::ranges::max_element(hosts_, {}, &Host::clock_uncertainty)->clock_uncertainty;
     writer_.write_finished(get_time(), interval_end_ + plan_.scenario.drain,
-                           compute_retention_bounds(plan_.scenario, get_time()), 2 * clock_uncertainty);
+                           compute_retention_bounds(plan_.scenario, get_time()), 2 * clock_uncertainty,
+                           read_back_start_);
   }
   broadcast_orders();
   agent_.enter_phase(orders_.phase);

@@ -2,6 +2,7 @@
 
 #include "testbed/up/host_agent.h"
 #include "testbed/up/host_channel.h"
+#include "testbed/up/run_ending.h"
 #include "testbed/up/supervisor.h"
 
 namespace ridgeline {
@@ -39,7 +40,9 @@ class Coordinator final : public Supervisor, private HostChannel::Listener {
   [[nodiscard]] Duration get_time() const { return read_steady_clock() - orders_.start_time; }
   // Whether `condition` holds on every host that is not lost.
   [[nodiscard]] bool holds_on_hosts(bool HostStatus::*condition) const;
-  [[nodiscard]] bool is_phase_over() const;
+  [[nodiscard]] double count_saved_blocks() const;
+  [[nodiscard]] bool is_any_member_awaited() const;
+  [[nodiscard]] bool is_phase_over();
   void enter_next_phase();
   void apply_due_faults();
   void detect_lost_hosts();
@@ -58,6 +61,8 @@ class Coordinator final : public Supervisor, private HostChannel::Listener {
   std::vector<Host> hosts_;
   std::optional<HostChannel> channel_;
   Duration interval_end_;
+  SettlingDetector settling_;
+  Duration read_back_start_{};
   // On the steady clock.
   Duration phase_start_time_ = read_steady_clock();
   Duration next_progress_time_{};

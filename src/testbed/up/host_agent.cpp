@@ -196,10 +196,10 @@ void HostAgent::enter_phase(RunPhase phase) {
       baseline_ = status_.totals;
       baseline_core_seconds_ = read_core_seconds();
     }
-    if (phase_ == RunPhase::kReadingBack) sample_memory(processes_.size());
+    if (phase_ == RunPhase::kSettling) sample_memory(processes_.size());
     // A crash in the last moment still fails the run.
     if (phase_ == RunPhase::kCollecting) poll();
-    if (phase_ >= RunPhase::kReadingBack) reconcile_processes();
+    if (phase_ >= RunPhase::kSettling) reconcile_processes();
   }
 }
 

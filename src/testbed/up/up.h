@@ -10,7 +10,16 @@ namespace ridgeline {
 
 struct NodeConfig;
 
-enum class RunPhase : std::uint8_t { kLoading, kWarmup, kMeasuring, kDraining, kReadingBack, kCollecting, kFinished };
+enum class RunPhase : std::uint8_t {
+  kLoading,
+  kWarmup,
+  kMeasuring,
+  kDraining,
+  kSettling,
+  kReadingBack,
+  kCollecting,
+  kFinished
+};
 
 struct RunProgress {
   RunPhase phase = RunPhase::kLoading;
