@@ -131,8 +131,6 @@ class Camera final : public Node {
          .is_shedding = uplink_.scheduler.is_shedding(),
          .is_source_waiting = source_cause == GapCause::kSourceDamaged || source_cause == GapCause::kWaitingForKeyframe,
          .is_watched = uplink_.gateway_client.is_watched(now),
-         .has_late_block = uplink_.gateway_client.is_connected() &&
-                           now - main_stream_.sender.find_break_time(now).value_or(now) > kMaxCatchUpAge,
          .gop_start_time = main_stream_.capture.get_gop_start_time(),
          .utc = store_.get_utc(now),
          .power = reserve_ ? reserve_->get_source_power() : SourcePower::kOn});

@@ -225,7 +225,7 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     directory.record_media(now, block.header);
     archive->record_camera_block(now, block.header.camera);
     hub.handle_local_block(now, block, capture_time);
-    steering.handle_block(now, block.header, hub.has_demand(block.header.camera));
+    steering.handle_block(now, block.header, capture_time, hub.has_demand(block.header.camera));
   }
 
   void handle_archive_query(MonotonicTime now, CameraId camera, BlockId query) override {

@@ -144,8 +144,7 @@ MonotonicTime SteeringController::poll(MonotonicTime now, const Conditions& cond
   // may concern the previous one.
   if (gap_report_time_ > conditions.gop_start_time + kLiveDeadline) request_keyframe(now);
   // No later block reveals these gaps to the gateway.
-  if (conditions.is_watched && (conditions.is_shedding || conditions.is_source_waiting || conditions.has_late_block))
-    request_keyframe(now);
+  if (conditions.is_watched && (conditions.is_shedding || conditions.is_source_waiting)) request_keyframe(now);
   // Video proves the password. Trying a wrong one here as well would double the failed logins, and lock the camera.
   MonotonicTime deadline = kNever;
   if (has_video_) {

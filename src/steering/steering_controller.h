@@ -26,8 +26,6 @@ class SteeringController {
     // The main stream's source drops frames until its next keyframe.
     bool is_source_waiting = false;
     bool is_watched = false;
-    // A block of the current GOP has missed its deadline for good.
-    bool has_late_block = false;
     MonotonicTime gop_start_time = kDistantPast;
     // The date that the node gives its footage now.
     UtcTime utc;

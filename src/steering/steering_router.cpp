@@ -175,11 +175,12 @@ void SteeringRouter::handle_result(MonotonicTime now, CameraId camera, BootId bo
   });
 }
 
-void SteeringRouter::handle_block(MonotonicTime now, const BlockHeader& header, bool is_watched) {
+void SteeringRouter::handle_block(MonotonicTime now, const BlockHeader& header, MonotonicTime capture_time,
+                                  bool is_watched) {
   const auto match = cameras_.find(header.camera);
   if (match == cameras_.end() || !match->second.is_steerable() || header.stream != StreamKind::kMain) return;
   detect_fixed_camera(now, header, match->second);
-  if (!match->second.gap_detector.add_block(header) || !is_watched) return;
+  if (!match->second.gap_detector.add_block(now, header, capture_time) || !is_watched) return;
   // It needs no retransmission, because the next block repeats it.
   Request request{header.camera, header.boot_id, {.action = PtzAction::kRequestKeyframe}, now, now + kCommandLifetime};
   send_command(now, request);

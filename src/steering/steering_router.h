@@ -46,8 +46,9 @@ class SteeringRouter {
   // Returns false if `message` does not concern steering.
   bool handle_peer_message(MonotonicTime now, GatewayId peer, const Message& message);
   void handle_peer_connected(MonotonicTime now, GatewayId peer);
-  // For each live block that this gateway decodes. Requests a keyframe after a gap in a watched main stream.
-  void handle_block(MonotonicTime now, const BlockHeader& header, bool is_watched);
+  // For each live block that this gateway decodes. Requests a keyframe after a gap or a late block in a watched main
+  // stream.
+  void handle_block(MonotonicTime now, const BlockHeader& header, MonotonicTime capture_time, bool is_watched);
   // Returns when to call again.
   MonotonicTime poll(MonotonicTime now);
 

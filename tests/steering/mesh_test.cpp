@@ -1,6 +1,7 @@
 // Steering through real gateways, relays and camera nodes, in virtual time.
 #include <gmock/gmock.h>
 
+#include "client/playout.h"
 #include "gateway/gateway.h"
 #include "scenarios/scenario_run.h"
 #include "steering/recording_device.h"
@@ -21,6 +22,36 @@ constexpr const char* kChain = R"(
     radio.loss = [0.05, 0.4]
     viewers = {count = 1, cameras_per_viewer = 1}
     )";
+
+// Plays camera 0 as `live.ts` does on a line that needs `margin`.
+class PlayerNode final : public Node {
+ public:
+  PlayerNode(const NodeContext& context, Duration margin)
+      : client_(context, {.gateways = {0}}, playout_), margin_(margin) {
+    client_.subscribe(context.boot_time, 0, Playout::make_options(StreamChoice::kMain));
+  }
+
+  void handle_connected(MonotonicTime now, NodeId peer) override { client_.handle_connected(now, peer); }
+  void handle_disconnected(MonotonicTime now, NodeId peer) override { client_.handle_disconnected(now, peer); }
+  void handle_message(MonotonicTime now, NodeId peer, const Message& message) override {
+    client_.handle_message(now, peer, message);
+  }
+  MonotonicTime poll(MonotonicTime now) override {
+    const MonotonicTime deadline = client_.poll(now);
+    while (playout_.take_piece(now, margin_)) output_time_ = now;
+    is_frozen_ = now - output_time_ > kLiveDeadline;
+    return deadline;
+  }
+
+  [[nodiscard]] bool is_frozen() const { return is_frozen_; }
+
+ private:
+  Playout playout_{StreamChoice::kMain};
+  ViewerClient client_;
+  Duration margin_;
+  MonotonicTime output_time_ = kDistantPast;
+  bool is_frozen_ = true;
+};
 
 // Camera 0 is steerable.
 class SteeringMeshTest : public testing::Test {
@@ -45,6 +76,12 @@ class SteeringMeshTest : public testing::Test {
                              std::make_unique<SyntheticSource>(make_synthetic_source_config(scenario_, topology_, 0)),
                              nullptr, {is_steerable ? device : nullptr, kCalibration});
         };
+    for (ViewerId viewer = 0; viewer < player_margins.size(); ++viewer) {
+      std::ranges::find(hosts, NodeId{Role::kViewer, viewer}, &Cluster::HostSpec::id)->make_node =
+          [margin = player_margins[viewer]](SimulatedHost& /*host*/, const NodeContext& context) {
+            return std::make_unique<PlayerNode>(context, margin);
+          };
+    }
     prepare_output_directory(directory_.get_path());
     injector_.emplace(scenario_, schedule_.emplace(scenario_, topology_),
                       cluster_.emplace(scenario_, topology_, hosts, directory_.get_path(), 1),
@@ -116,6 +153,16 @@ class SteeringMeshTest : public testing::Test {
     return std::ranges::count(submissions, outcome, &Submission::outcome);
   }
 
+  std::size_t count_frozen_players() {
+    std::size_t count = 0;
+    for (ViewerId viewer = 0; viewer < player_margins.size(); ++viewer)
+      count +=
+          dynamic_cast<const PlayerNode&>(*cluster_->get_host({Role::kViewer, viewer}).get_node()).is_frozen() ? 1 : 0;
+    return count;
+  }
+
+  // The first viewers are PlayerNodes with these margins.
+  std::vector<Duration> player_margins;
   std::shared_ptr<RecordingDevice> device = std::make_shared<RecordingDevice>();
   std::vector<Submission> submissions;
   // As of the camera node's next boot.
@@ -307,31 +354,30 @@ TEST_F(SteeringMeshTest, OnlyAGapRequestsAKeyframe) {
   EXPECT_EQ(device->count_operations(kRequestKeyframe), request_count);
 }
 
-class ShortOutageTest : public SteeringMeshTest, public testing::WithParamInterface<int> {};
+// The outage's duration and its start within the GOP, in milliseconds.
+class ShortOutageTest : public SteeringMeshTest, public testing::WithParamInterface<std::tuple<int, int>> {};
 
-// The gateway decodes every block in the end, so it sees no gap. The shortest outage may make none of them late.
-TEST_P(ShortOutageTest, RequestsAKeyframeInALongGopIfABlockWasLate) {
-  const std::string text =
-      kChain + make_event("isolate_radio", "camera:0", 13, fmt::format("duration_s = {}", GetParam() / 1e3));
-  const std::vector<std::string> overrides = {"topology.hop_count=2",
-                                              "radio.loss=[0, 0]",
-                                              "video.gop_s=20",
-                                              "video.bitrate_kbit_s=300",
-                                              "video.synchronized_keyframes=true",
-                                              "video.substream_ratio=0"};
-  const TemporaryDirectory directory;
-  const auto report = run_simulation(parse_scenario(text, "scenario.toml", overrides), {directory.get_path(), 1});
-  const bool has_late_block = report.at("viewable_ratio").get<double>() < 1;
-  ASSERT_TRUE(has_late_block || GetParam() < 2000);
-  start_cluster(text, overrides);
-  run_for(13s);
+// The gateway decodes every block in the end, so it sees no gap. It may even confirm a block that a player then drops.
+TEST_P(ShortOutageTest, RequestsAKeyframeInALongGopIfAPlayerIsFrozen) {
+  const auto [duration_ms, phase_ms] = GetParam();
+  const double start_s = 10 + phase_ms / 1e3;
+  player_margins = {0ms, 60ms, 300ms, 900ms, GapDetector::kMaxViewerDelay};
+  start_cluster(
+      kChain + make_event("isolate_radio", "camera:0", start_s, fmt::format("duration_s = {}", duration_ms / 1e3)),
+      {"topology.hop_count=2", "radio.loss=[0, 0]", "video.gop_s=20", "video.bitrate_kbit_s=300",
+       "video.synchronized_keyframes=true", "video.substream_ratio=0", "viewers.count=5", "warmup_s=30"});
+  run_for(from_seconds(start_s));
+  ASSERT_EQ(count_frozen_players(), 0);
   const std::ptrdiff_t startup_count = device->count_operations(kRequestKeyframe);
   run_for(10s);
-  EXPECT_EQ(device->count_operations(kRequestKeyframe) > startup_count, has_late_block);
+  ASSERT_TRUE(duration_ms < 2000 || count_frozen_players() == player_margins.size());
+  ASSERT_TRUE(duration_ms > 200 || count_frozen_players() == 0);
+  EXPECT_EQ(device->count_operations(kRequestKeyframe) > startup_count, count_frozen_players() > 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Milliseconds, ShortOutageTest, testing::Values(1600, 2000, 2600),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Milliseconds, ShortOutageTest,
+                         testing::Combine(testing::Values(200, 700, 1100, 1300, 1500, 1600, 2000, 2600),
+                                          testing::Values(-100, 3000, 3130, 3260, 3390)));
 
 TEST_F(SteeringMeshTest, OverloadRequestsNoKeyframeAndLosesNoCommand) {
   start_cluster(kChain, {"topology.hop_count=3", "radio.rate_mbit_s=1.2", "video.gop_s=4"});

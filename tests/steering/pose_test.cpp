@@ -54,9 +54,39 @@ TEST(GapDetectorTest, ReportsAMissingBlockUntilItOrAKeyframeArrives) {
   GapDetector detector;
   std::vector<std::uint32_t> sequences;
   for (const std::uint32_t sequence : {0, 1, 3, 2, 5, 6, 4, 7, 10, 12, 13, 14, 20, 11, 21}) {
-    if (detector.add_block({.id = {1, sequence}, .is_keyframe = sequence % 10 == 0})) sequences.push_back(sequence);
+    if (detector.add_block({}, {.id = {1, sequence}, .is_keyframe = sequence % 10 == 0}, {}))
+      sequences.push_back(sequence);
   }
   EXPECT_THAT(sequences, testing::ElementsAre(6, 13, 14));
+}
+
+// Returns the first and the last of 60 blocks of 500 ms at which a keyframe is requested, or nothing.
+std::vector<std::uint32_t> find_request_range(std::uint32_t gop_block_count, Duration keyframe_age, Duration usual_age,
+                                              std::uint32_t late_sequence, Duration late_age) {
+  GapDetector detector;
+  std::vector<std::uint32_t> sequences;
+  for (std::uint32_t sequence = 0; sequence < 60; ++sequence) {
+    const bool is_keyframe = sequence % gop_block_count == 0;
+    const MonotonicTime capture_time{sequence * 500ms};
+    const Duration age = sequence == late_sequence ? late_age : (is_keyframe ? keyframe_age : usual_age);
+    if (detector.add_block(capture_time + age, {.id = {1, sequence}, .is_keyframe = is_keyframe}, capture_time) &&
+        sequence >= 20)
+      sequences.push_back(sequence);
+  }
+  return sequences.empty() ? sequences : std::vector{sequences.front(), sequences.back()};
+}
+
+TEST(GapDetectorTest, ReportsALateBlockOfALongGopUntilTheNextKeyframe) {
+  EXPECT_THAT(find_request_range(20, 600ms, 500ms, 23, 1200ms), testing::ElementsAre(29, 39));
+  EXPECT_THAT(find_request_range(20, 600ms, 500ms, 20, 1200ms), testing::ElementsAre(26, 39));
+  EXPECT_THAT(find_request_range(20, 600ms, 500ms, 23, 950ms), testing::IsEmpty());
+  EXPECT_THAT(find_request_range(6, 600ms, 500ms, 24, 1900ms), testing::IsEmpty());
+}
+
+TEST(GapDetectorTest, ARouteWhoseKeyframesAreSlowGetsNoMoreOfThem) {
+  EXPECT_THAT(find_request_range(20, 1500ms, 1300ms, 23, 1550ms), testing::IsEmpty());
+  EXPECT_THAT(find_request_range(20, 1500ms, 1300ms, 23, 1800ms), testing::ElementsAre(29, 39));
+  EXPECT_THAT(find_request_range(20, 1900ms, 1300ms, 23, 1980ms), testing::ElementsAre(29, 39));
 }
 
 std::string read_pose_text(const VideoFrame& frame) {
