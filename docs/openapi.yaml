@@ -337,7 +337,7 @@ paths:
                     description: The footage whose camera could not learn the time of its capture to within 1 s.
                     allOf: [{$ref: "#/components/schemas/Spans"}]
                   unchecked_dates:
-                    description: The footage of which the archive cannot tell that yet, during an upgrade.
+                    description: Always empty.
                     allOf: [{$ref: "#/components/schemas/Spans"}]
         default: {$ref: "#/components/responses/Error"}
 

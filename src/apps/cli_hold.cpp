@@ -86,11 +86,9 @@ int release_hold(const HoldOptions& options) {
     return print_holds(
         options,
         request_json(endpoints, http::verb::delete_, target, nullptr, listed.gateway_index, kChangeTimeout).body);
-  } catch (const UnknownResourceError& error) {
+  } catch (const UnknownResourceError&) {
     // A gateway has released the hold without confirming it, and request_json() has repeated the request at the next.
     if (listed.body.is_null()) throw;
-    if (!error.is_confirmed())
-      throw std::runtime_error("the gateway is too old to confirm the release, which may still take effect");
     return print_holds(options, listed.body);
   }
 }

@@ -72,9 +72,7 @@ struct TimelineRange {
 struct ArchiveTimeline {
   // Consecutive, and cover the whole query.
   std::vector<TimelineRange> ranges;
-  // Footage with estimated dates, and footage of which no node that answered can tell, as during an upgrade.
   std::vector<archive::TimeRange> estimated_dates;
-  std::vector<archive::TimeRange> unchecked_dates;
 };
 
 // One archive node, as of its last heartbeat.

@@ -1,5 +1,3 @@
-#include <map>
-
 #include "archive/client_request.h"
 #include "archive/footage_summary.h"
 #include "archive/time_ranges.h"
@@ -43,11 +41,7 @@ class TimelineRequestState final : public ClientRequest {
         callback_(std::move(callback)),
         query_(links, {id << kRoundBits, camera, times_}) {}
 
-  void handle_reply(ArchiveId node, const ArchiveMessage& message) override {
-    const auto* notice = std::get_if<EstimateNotice>(&message);
-    if (notice != nullptr && notice->exchange == query_.get_request().exchange) notices_[node] = *notice;
-    query_.handle_reply(node, message);
-  }
+  void handle_reply(ArchiveId node, const ArchiveMessage& message) override { query_.handle_reply(node, message); }
 
   bool advance(MonotonicTime now) override {
     while (query_.advance(now)) {
@@ -68,43 +62,29 @@ class TimelineRequestState final : public ClientRequest {
   }
 
   void deliver_result(MonotonicTime now) override {
-    callback_(now, {footage_.list_ranges(is_complete_), estimated_.get_ranges(), unchecked_.get_ranges()});
+    callback_(now, {footage_.list_ranges(is_complete_), estimated_.get_ranges()});
   }
 
  private:
   // No later round covers `times`.
   void merge_replies(TimeRange times) {
-    const auto normalize = [&](const std::vector<TimeRange>& ranges) {
-      return merge_time_ranges(ranges, times, kMinHoleDuration);
-    };
     std::vector<TimeRange> footage;
     std::vector<TimeRange> estimated;
-    std::vector<TimeRange> checked;
     for (const auto& member : query_.get_members()) {
       if (!member.reply) continue;
       append_ranges(footage, member.reply->footage);
-      const auto notice = notices_.find(member.node);
-      if (notice == notices_.end()) continue;
-      append_ranges(estimated, notice->second.estimated);
-      const std::vector<TimeRange> covered =
-          merge_time_ranges(member.reply->footage, {times.begin, member.reply->end}, kMinHoleDuration);
-      append_ranges(checked, subtract_time_ranges(covered, normalize(notice->second.unchecked)));
+      append_ranges(estimated, member.reply->estimated);
     }
-    notices_.clear();
-    footage_.append_footage(normalize(footage));
+    footage_.append_footage(merge_time_ranges(std::move(footage), times, kMinHoleDuration));
     estimated_.add_ranges(estimated);
-    unchecked_.add_ranges(subtract_time_ranges(normalize(footage), normalize(checked)));
   }
 
   ArchiveLinks& links_;
   TimeRange times_;
   ArchiveClient::TimelineCallback callback_;
   QuorumQuery<TimelineRequest, TimelineReply> query_;
-  // Of the current round.
-  std::map<ArchiveId, EstimateNotice> notices_;
   FootageSummary footage_{times_};
   BoundedRangeSet estimated_{times_};
-  BoundedRangeSet unchecked_{times_};
   bool is_complete_ = true;
 };
 

@@ -8,14 +8,14 @@ namespace {
 constexpr std::size_t kMaxQueuedRequests = 16384;
 constexpr std::size_t kMaxTimelineRows = 8192;
 
-EstimateNotice list_estimates(ExtentIndex& index, std::span<const Extent> log_extents, const TimelineRequest& request,
-                              const TimelineReply& reply) {
+std::vector<TimeRange> list_estimates(ExtentIndex& index, std::span<const Extent> log_extents,
+                                      const TimelineRequest& request, const TimelineReply& reply) {
   const TimeRange times{request.times.begin, reply.end};
   std::vector<TimeRange> estimated = index.list_estimated_times(request.camera, times);
   for (const Extent& extent : log_extents) {
     if (extent.has_estimated_dates) estimated.push_back(extent.times);
   }
-  return {request.exchange, merge_time_ranges(std::move(estimated), times, kMinHoleDuration)};
+  return merge_time_ranges(std::move(estimated), times, kMinHoleDuration);
 }
 
 }  // namespace
@@ -63,8 +63,7 @@ void TimelineServer::finish_query() {
   storage_.get_index().wait_for_index();
   const Request request = std::move(requests_.front());
   requests_.pop_front();
-  auto& [reply, estimates, has_expired_blocks] = *request.answer;
-  network_.send(request.gateway, encode_message(std::move(estimates)));
+  auto& [reply, has_expired_blocks] = *request.answer;
   if (has_expired_blocks) network_.send(request.gateway, encode_message(ExpiryNotice{reply.exchange}));
   network_.send(request.gateway, encode_message(std::move(reply)));
 }
@@ -79,7 +78,7 @@ void TimelineServer::start_query(const std::function<Coverage(CameraId)>& get_co
          log_extents = storage_.get_store().list_log_extents(request.camera)](ExtentIndex& index) {
           answer->reply = list_footage(index, log_extents, request);
           answer->reply.coverage = coverage;
-          answer->estimates = list_estimates(index, log_extents, request, answer->reply);
+          answer->reply.estimated = list_estimates(index, log_extents, request, answer->reply);
           answer->has_expired_blocks = index.has_expired_after(request.camera, request.times.begin);
         });
     finish_query();

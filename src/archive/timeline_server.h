@@ -25,7 +25,6 @@ class TimelineServer {
  private:
   struct Answer {
     TimelineReply reply;
-    EstimateNotice estimates;
     bool has_expired_blocks = false;
   };
   struct Request {

@@ -102,8 +102,7 @@ void ArchiveProxy::send_timeline(RequestId request, const ArchiveTimeline& timel
   open_requests_.erase(request);
   TimelineDates dates{.request = request};
   for (const auto& [begin, end] : timeline.estimated_dates) dates.estimated_spans.push_back({begin, end});
-  for (const auto& [begin, end] : timeline.unchecked_dates) dates.unchecked_spans.push_back({begin, end});
-  if (!dates.estimated_spans.empty() || !dates.unchecked_spans.empty()) viewer_.send(dates);
+  if (!dates.estimated_spans.empty()) viewer_.send(dates);
   TimelineReply reply{.request = request, .outcome = ArchiveOutcome::kComplete};
   for (const auto& [begin, end, state] : timeline.ranges) {
     if (state == FootageState::kNoFootage) continue;

@@ -120,7 +120,7 @@ struct FixedCameraRecord {
   std::uint32_t epoch = 0;
 };
 
-// What a gateway tells its peers about a camera. It takes a report's place, where version 0.5.0 ignores it.
+// What a gateway tells its peers about a camera. It replaces a report in ForwardedSteering.
 using PeerRecord = std::variant<CommandRecord, FixedCameraRecord>;
 
 // A sealed message or a PeerRecord on its way between two gateways.

@@ -171,6 +171,8 @@ struct TimelineReply {
   // Footage that ends after this time may be absent from `footage`.
   UtcTime end;
   std::vector<TimeRange> footage;
+  // The footage before `end` that has estimated dates.
+  std::vector<TimeRange> estimated;
 };
 
 struct InventoryRequest {
@@ -239,15 +241,6 @@ struct ExpiryNotice {
   std::uint64_t exchange = 0;
 };
 
-// Precedes every TimelineReply, and covers the same times. Without it, all of that reply's footage is unchecked.
-struct EstimateNotice {
-  std::uint64_t exchange = 0;
-  // Footage that has estimated dates.
-  std::vector<TimeRange> estimated;
-  // Footage of which the node does not know that yet.
-  std::vector<TimeRange> unchecked;
-};
-
 // The monotonic clock of a camera node's boot read `camera_time` at or after `local_time`.
 struct CameraClockSample {
   CameraId camera = 0;
@@ -282,8 +275,7 @@ struct DiskReport {
 using ArchiveMessage =
     std::variant<Ping, Pong, EpochReport, StoreRequest, StoreReply, ListRequest, ListReply, FetchRequest, FetchedBlock,
                  FetchEnd, TimelineRequest, TimelineReply, InventoryRequest, InventoryReply, Announcement, HoldRecord,
-                 HoldListRequest, HoldsEnd, PlacementNotice, ExpiryNotice, EstimateNotice, CameraClockReport,
-                 DiskReport>;
+                 HoldListRequest, HoldsEnd, PlacementNotice, ExpiryNotice, CameraClockReport, DiskReport>;
 
 Message encode_message(const ArchiveMessage& message);
 // Empty if `message` is malformed or of another version.

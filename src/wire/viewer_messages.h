@@ -221,8 +221,9 @@ struct TimelineReply {
 // Precedes a TimelineReply if it has a span.
 struct TimelineDates {
   RequestId request = 0;
-  // Footage whose dates are estimates, and footage of which the archive cannot tell yet, as during an upgrade.
+  // Footage whose dates are estimates.
   std::vector<FootageSpan> estimated_spans;
+  // Always empty. It is part of the released format.
   std::vector<FootageSpan> unchecked_spans;
 };
 

@@ -2,14 +2,12 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive_cluster.h"
-#include "archive/client_request.h"
 #include "wire/block_header.h"
 
 namespace ridgeline::archive {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 TimeRange get_block_times(std::uint32_t begin, std::uint32_t end) {
   return {get_capture_utc(begin), get_capture_utc(end)};
@@ -30,27 +28,9 @@ TEST(ArchiveEstimatedDates, AreListedFromTheLogFromChunkFilesAndFromARepairedNod
       const ArchiveTimeline timeline = cluster.query_dated_timeline(0, get_capture_utc(20), get_capture_utc(100));
       EXPECT_EQ(timeline.ranges.size(), 1);
       EXPECT_THAT(timeline.estimated_dates, ElementsAre(get_block_times(20, 41), get_block_times(70, 71)));
-      EXPECT_THAT(timeline.unchecked_dates, IsEmpty());
       cluster.wipe_node(node);
     }
   }
-}
-
-TEST(ArchiveEstimatedDates, FootageThatOnlyAnEarlierVersionListsIsUnchecked) {
-  ArchiveCluster cluster;
-  cluster.store_blocks(0, 0, 10);
-  ASSERT_TRUE(cluster.run_until_reconciled());
-  cluster.get_status(2).is_running = false;
-  cluster.get_status(1).is_running = false;
-  std::optional<ArchiveTimeline> timeline;
-  const ArchiveClient::RequestId id = cluster.get_client().query_timeline(
-      cluster.get_time(), 0, kStartUtc, kStartUtc + 1h, [&](MonotonicTime, const auto& result) { timeline = result; });
-  cluster.run_for(50ms);
-  // Such a node sends no EstimateNotice.
-  const TimelineReply reply{id << kRoundBits, {true, true}, kStartUtc + 1h, {get_block_times(0, 30)}};
-  cluster.get_client().handle_message(cluster.get_time(), {Role::kArchive, 1}, encode_message(reply));
-  ASSERT_TRUE(cluster.run_until([&] { return timeline.has_value(); }));
-  EXPECT_THAT(timeline.value().unchecked_dates, ElementsAre(get_block_times(10, 30)));
 }
 
 }  // namespace

@@ -88,7 +88,7 @@ std::vector<ArchiveMessage> make_sample_messages() {
           FetchedBlock{9, block, 77, 3s},
           FetchEnd{9},
           TimelineRequest{9, 0, times},
-          TimelineReply{9, {true, false}, kStartUtc, {times}},
+          TimelineReply{9, {true, false}, kStartUtc, {times}, {times}},
           InventoryRequest{{1, 2}},
           InventoryReply{true, {1, 2}, {{3, {4, 5}}}},
           Announcement{{{3, {4, 5}}}},
@@ -97,7 +97,6 @@ std::vector<ArchiveMessage> make_sample_messages() {
           HoldsEnd{9, true},
           PlacementNotice{5},
           ExpiryNotice{9},
-          EstimateNotice{9, {times}, {times}},
           CameraClockReport{{{1, 2, MonotonicTime{3s}, MonotonicTime{4s}}}},
           DiskReport{{{"disk-1", true, false, true, 5, 6}}}};
 }

@@ -176,7 +176,6 @@ TEST(ReleasedFormat, EstimatedDatesThatAnOldIndexLacksAreFound) {
   const ArchiveTimeline timeline = cluster.query_dated_timeline(0, kStartUtc, get_capture_utc(40));
   EXPECT_THAT(timeline.ranges, ElementsAre(TimelineRange{kStartUtc, get_capture_utc(40), FootageState::kFootage}));
   EXPECT_THAT(timeline.estimated_dates, ElementsAre(TimeRange{get_capture_utc(15), get_capture_utc(25)}));
-  EXPECT_THAT(timeline.unchecked_dates, testing::IsEmpty());
   EXPECT_THAT(cluster.query_dated_timeline(1, kStartUtc, get_capture_utc(40)).estimated_dates, testing::IsEmpty());
   EXPECT_EQ(std::ranges::count(describe_blocks(cluster), '\n'), 80);
   EXPECT_EQ(cluster.get_metric(0, "archive_index_resets_total"), 0);

@@ -77,8 +77,7 @@ ApiReply request_json(const Endpoints& endpoints, http::verb method, const std::
       // The request is valid, but the state of a camera or of the archive does not allow it.
       const bool is_fixed_camera = reply.is_object() && reply.value("error", "") == "not_steerable";
       if (response.result() == http::status::conflict && !is_fixed_camera) throw std::runtime_error(failures.back());
-      if (response.result() == http::status::not_found)
-        throw UnknownResourceError(failures.back(), response["Ridgeline-Confirmed"] == "true");
+      if (response.result() == http::status::not_found) throw UnknownResourceError(failures.back());
       throw ConfigError(failures.back());
     } catch (const boost::system::system_error& error) {
       failures.push_back(fmt::format("{}: {}", url, error.code().message()));

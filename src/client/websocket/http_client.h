@@ -27,14 +27,7 @@ class RetryRequestedError : public std::runtime_error {
 // The response has status 404.
 class UnknownResourceError : public ConfigError {
  public:
-  UnknownResourceError(const std::string& message, bool is_confirmed)
-      : ConfigError(message), is_confirmed_(is_confirmed) {}
-
-  // The response has "Ridgeline-Confirmed: true": a quorum of the archive nodes agrees.
-  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
-
- private:
-  bool is_confirmed_;
+  using ConfigError::ConfigError;
 };
 
 struct ApiReply {

@@ -56,7 +56,7 @@ Task<> change_hold(Exchange& exchange, std::string_view audit_action, Json subje
   if (result.status == HoldStatus::kUnavailable) {
     audit_request(exchange, audit_action, {{"hold", subject}, {"unconfirmed", true}});
   }
-  // Up to 0.7.0, 404 could also mean that a single archive node had the release.
+  // The header is part of the released API: kNotFound always has a quorum.
   if (result.status == HoldStatus::kNotFound) exchange.connection.set_header("Ridgeline-Confirmed", "true");
   const Json body = describe_hold(check_change(result));
   audit_request(exchange, audit_action, {{"hold", body}});

@@ -163,7 +163,6 @@ export interface TimelineReply {
   complete?: boolean;
   reserve?: Spans;
   estimated_dates?: Spans;
-  unchecked_dates?: Spans;
 }
 
 export class ApiError extends Error {

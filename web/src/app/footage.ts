@@ -27,8 +27,6 @@ export interface Footage {
   reserve: Span[];
   /** Saved footage whose dates are estimates. */
   estimated: Span[];
-  /** Saved footage whose dates may be estimates: during an upgrade, the archive cannot tell. */
-  unchecked: Span[];
 }
 
 export const getDurationMs = (span: Span): number => span.endUtcMs - span.beginUtcMs;
@@ -50,7 +48,6 @@ export function parseFootage(reply: TimelineReply, range: Span): Footage {
     gaps: [],
     reserve: (reply.reserve ?? []).map(parseSpan),
     estimated: (reply.estimated_dates ?? []).map(parseSpan),
-    unchecked: (reply.unchecked_dates ?? reply.spans).map(parseSpan),
   };
   const listed = [...footage.saved, ...footage.partial, ...footage.unavailable, ...footage.reserve].sort(
     (left, right) => left.beginUtcMs - right.beginUtcMs,
@@ -66,7 +63,7 @@ export function parseFootage(reply: TimelineReply, range: Span): Footage {
 
 /** `futureMs` is the length of the range's part after the present, if positive. */
 export function describeFootage(footage: Footage, futureMs: number): string {
-  const { saved, partial, gaps, reserve, unavailable, estimated, unchecked } = footage;
+  const { saved, partial, gaps, reserve, unavailable, estimated } = footage;
   const formatTotal = (spans: Span[]): string =>
     formatDuration(spans.reduce((sum, span) => sum + getDurationMs(span), 0));
   return [
@@ -76,7 +73,6 @@ export function describeFootage(footage: Footage, futureMs: number): string {
     reserve.length > 0 && `${formatTotal(reserve)} in reserve mode.`,
     unavailable.length > 0 && `The archive cannot confirm ${formatTotal(unavailable)}.`,
     estimated.length > 0 && `The times of ${formatTotal(estimated)} are estimates.`,
-    unchecked.length > 0 && `The times of ${formatTotal(unchecked)} may be estimates.`,
     futureMs > 0 && `The last ${formatDuration(futureMs)} are in the future.`,
   ]
     .filter(Boolean)

@@ -166,7 +166,6 @@ export function Timeline(props: Props): JSX.Element {
         <span class="swatches">
           <span class="swatch saved">Saved</span>
           {!!footage?.estimated.length && <span class="swatch estimated">Estimated time</span>}
-          {!!footage?.unchecked.length && <span class="swatch unchecked">Time may be an estimate</span>}
           {!!footage?.partial.length && <span class="swatch partial">Many gaps</span>}
           {!!footage?.reserve.length && <span class="swatch reserve">Reserve</span>}
           <span class="swatch gaps">Gap</span>

@@ -99,7 +99,6 @@ export function TimelineTrack({
           <rect class="gaps" width={2} height={6} />
         </pattern>
         <path class="partial" style={{ fill: "url(#hatch)" }} d={formatPath(footage?.partial, MIN_GAP_WIDTH_PX)} />
-        <path class="unchecked" d={formatPath(footage?.unchecked)} />
         <path class="estimated" d={formatPath(footage?.estimated, MIN_GAP_WIDTH_PX)} />
         <path class="unavailable" d={formatPath(footage?.unavailable, MIN_GAP_WIDTH_PX)} />
         <path class="gaps" d={formatPath(footage?.gaps, MIN_GAP_WIDTH_PX)} />
@@ -118,9 +117,7 @@ export function TimelineTrack({
       {hoverUtcMs !== null && (
         <span class="hover" style={{ left: getX(hoverUtcMs), translate: `${(-100 * getX(hoverUtcMs)) / width}%` }}>
           {formatTime(hoverUtcMs)}
-          {footage?.estimated.some(isHovered)
-            ? ", estimated time"
-            : footage?.unchecked.some(isHovered) && ", time may be an estimate"}
+          {footage?.estimated.some(isHovered) && ", estimated time"}
           {footage?.partial.some(isHovered) && ", many gaps; zoom in to see them"}
           {footage?.reserve.some(isHovered) && ", reserve mode"}
           {hoveredGap && `, gap of ${formatDuration(getDurationMs(hoveredGap))}`}

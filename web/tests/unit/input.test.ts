@@ -117,15 +117,15 @@ it("counts as a gap only what is neither saved nor unavailable", () => {
   ]);
 });
 
-it("marks estimated dates, and does not vouch for those of a gateway that does not list them", () => {
+it("marks only estimated dates", () => {
   const makeSpans = (end: number) => [{ begin: new Date(0).toISOString(), end: new Date(end).toISOString() }];
   const range = { beginUtcMs: 0, endUtcMs: 20_000 };
   const reply = { spans: makeSpans(20_000), unavailable: [] };
   assert.equal(
-    describeFootage(parseFootage({ ...reply, estimated_dates: makeSpans(15_000), unchecked_dates: [] }, range), 0),
+    describeFootage(parseFootage({ ...reply, estimated_dates: makeSpans(15_000) }, range), 0),
     "20 s of footage. The times of 15 s are estimates.",
   );
-  assert.equal(describeFootage(parseFootage(reply, range), 0), "20 s of footage. The times of 20 s may be estimates.");
+  assert.equal(describeFootage(parseFootage({ ...reply, estimated_dates: [] }, range), 0), "20 s of footage.");
 });
 
 it("puts ticks on round local times", () => {
@@ -154,7 +154,7 @@ it("lays tiles out to suit the screen", () => {
 
 it("calls neither an unanswered range empty nor a future one missing", () => {
   const spans = [{ beginUtcMs: 0, endUtcMs: 20_000 }];
-  const empty = { saved: [], partial: [], gaps: [], reserve: [], unavailable: [], estimated: [], unchecked: [] };
+  const empty = { saved: [], partial: [], gaps: [], reserve: [], unavailable: [], estimated: [] };
   assert.equal(describeFootage({ ...empty, reserve: spans }, 0), "No footage. 20 s in reserve mode.");
   assert.equal(describeFootage({ ...empty, partial: spans }, 0), "20 s of footage with many gaps.");
   assert.equal(describeFootage({ ...empty, unavailable: spans }, 0), "The archive cannot confirm 20 s.");
