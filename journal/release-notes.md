@@ -2,7 +2,7 @@
 
 The [changelog](../CHANGELOG.md) keeps each release's upgrade steps and main changes. These are the notes as they were released.
 
-## After 0.8.0
+## 0.9.0
 
 - The mesh carries more video in heavy rain. A link that loses all long frames is reported as `radio_loss`, not `congestion`.
 - [`ridgeline apply`](../docs/management.md#apply) replaces the SSH loop, and changes relays and camera nodes through the mesh. A change that cuts a node off
