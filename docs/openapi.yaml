@@ -138,9 +138,9 @@ paths:
       summary: Pan, tilt or zoom, and hold the camera for 30 s (operator role)
       description: >-
         After command_expired or camera_held, the command was not applied. After command_unconfirmed or superseded, it
-        may have been. An aim beyond the pan range fails with steering_failed. release ends a move, but not an aim or
-        a preset. command_expired has "Retry-After: 0" if a slow camera's preset lookup took the time; repeat the
-        command at once, with a new sequence.
+        may have been. An aim that the camera cannot show fails with steering_failed. release ends a move, but not an aim
+        or a preset. command_expired has "Retry-After: 0" if a slow camera's preset lookup took the time; repeat the
+        command within 3 s, with a new sequence.
       parameters:
         - name: sent_at
           in: query
