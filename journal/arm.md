@@ -83,7 +83,17 @@ Its tests take 8 minutes on a loaded host, so a plain `.ci/run` omits that stage
 
 ## Sizing
 
-The [manual's table](../docs/deployment.md#sizing) has the median of three intervals of 20 s, on an AMD EPYC with a load average of 70 on 32 cores. Ten cameras sent a 720p
+| node | program, MB | memory, MB | x86 core |
+| --- | --- | --- | --- |
+| Relay, amd64 | 3.0 | 3.3 | 1.6% |
+| Relay, arm64 | 2.6 | 2.7† | 5.6%† |
+| Relay, armhf | 1.8 | 2.3† | 7.2%† |
+| Camera, amd64 | 2.9 | 44 | 0.6% |
+| Camera, arm64 | 2.6 | 40† | 2.3%† |
+
+† Only under QEMU. Relays carried ten cameras of 1.4 Mbit/s with 10% loss; ARM's memory is with one.
+
+The table has the median of three intervals of 20 s, on an AMD EPYC with a load average of 70 on 32 cores. Ten cameras sent a 720p
 file of 1.4 Mbit/s through a chain of relays on loopback, which lost 10%. ARM's CPU time includes qemu-user's, and says little about a board.
 ARM's memory is from the virtual machines, with one camera, since qemu-user adds over 20 MB.
 

@@ -282,7 +282,7 @@ const Subcommand kWatch("watch", "Follow live cameras, failing over between gate
       ->needs(video);
   app.add_flag("--terminate-frames", options->terminates_frames, "Mark the end of each frame for FFmpeg's demuxer")
       ->needs(video);
-  app.add_option("--stream", options->stream, "main, substream, or best: the substream while the main stream is absent")
+  app.add_option("--stream", options->stream, "main, substream, or best: the substream in an outage or on a slow line")
       ->check(CLI::IsMember(kStreamChoices))
       ->capture_default_str();
   app.add_flag("--recording", options->is_recording, "Do not give the cameras a watched camera's priority");

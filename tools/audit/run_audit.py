@@ -1,6 +1,9 @@
 #!/usr/bin/python3
 """Audits the promises from outside: runs clusters under random faults, and checks what real clients get.
 
+It serves stamped H.264 over RTSP, and compares each API's answers with what it sent. It also falsifies histories, which
+`ridgeline check` must reject.
+
 Exits with status 1 on a finding, and keeps that run's output directory.
 """
 
