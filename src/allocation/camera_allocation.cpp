@@ -39,12 +39,13 @@ constexpr double kPacedDelayWeight = 12;
 constexpr double kTrendMemorySeconds = 0.2;
 constexpr double kTrendWeight = 5;
 
-// A wait for the CPU also lengthens every link's timeouts. It is a queue only as far as one node's wait raises the
-// route's price: shedding does not shorten many short waits, since a relay's CPU time follows its wake-ups.
+// Retries multiply a wait for the CPU. It is a queue only as far as it raises the route's price: shedding does not
+// shorten many short waits, since a relay's CPU time follows its wake-ups. The gateway's target is then a price of
+// 40 ms, at which a full host still meets the deadline (journal/cpu-shortage.md).
 constexpr double kCpuDelayWeight = 7;
-constexpr double kMaxCpuDelayOverTotal = 12;
-// The share falls to 0 between these CPU delays, which count fully once confirmations take the last value. A host that
-// has only paused then causes no shedding.
+constexpr double kMaxCpuDelayOverTotal = 5;
+// The share falls to 0 between these CPU backlogs, which count fully once confirmations take the last value. A host
+// that has only paused then causes no shedding.
 constexpr double kMinShedCpuDelaySeconds = 0.08;
 constexpr double kMaxShedCpuDelaySeconds = 0.2;
 constexpr double kLateOwnDelaySeconds = 1.2;
@@ -82,22 +83,20 @@ void CameraAllocation::update(MonotonicTime now, const Inputs& inputs) {
   const double decay = std::exp(-elapsed_s / kPeakMemorySeconds);
   peak_standing_delay_s_ = std::max(compute_standing_delay_s(inputs), decay * peak_standing_delay_s_);
   peak_cpu_delay_s_ = std::max(to_seconds(inputs.cpu_delay), decay * peak_cpu_delay_s_);
+  peak_cpu_backlog_s_ = std::max(std::min(to_seconds(inputs.cpu_delay), total_delay_s), decay * peak_cpu_backlog_s_);
   peak_own_delay_s_ = std::max(to_seconds(std::max(inputs.own_delay, inputs.own_wait)), decay * peak_own_delay_s_);
   mean_total_delay_s_ = std::lerp(total_delay_s, mean_total_delay_s_, std::exp(-elapsed_s / kTrendMemorySeconds));
-  queue_delay_ = from_seconds(
-      std::max(estimate_queue_delay_s(inputs, total_delay_s, peak_standing_delay_s_), get_cpu_queue_delay_s(inputs)));
+  const double cpu_queue_s = std::min(kCpuDelayWeight * peak_cpu_delay_s_, kMaxCpuDelayOverTotal * total_delay_s);
+  queue_delay_ =
+      from_seconds(std::max(estimate_queue_delay_s(inputs, total_delay_s, peak_standing_delay_s_), cpu_queue_s));
   update_main_share(now, inputs);
   update_spare_capacity(elapsed_s, inputs);
-}
-
-double CameraAllocation::get_cpu_queue_delay_s(const Inputs& inputs) const {
-  return std::min(kCpuDelayWeight * peak_cpu_delay_s_, kMaxCpuDelayOverTotal * to_seconds(inputs.total_delay));
 }
 
 void CameraAllocation::update_main_share(MonotonicTime now, const Inputs& inputs) {
   // Without link retries, a confirmation is too often lost to tell.
   const double lateness = inputs.is_paced ? 1 : std::clamp(2 * peak_own_delay_s_ / kLateOwnDelaySeconds - 1, 0.0, 1.0);
-  const double cpu_delay_s = lateness * peak_cpu_delay_s_;
+  const double cpu_delay_s = lateness * peak_cpu_backlog_s_;
   // The backlog of a fade stands too, but it shrinks.
   const double total_delay_s = to_seconds(inputs.total_delay);
   const double lasting_delay_s =
@@ -130,12 +129,12 @@ void CameraAllocation::update_main_share(MonotonicTime now, const Inputs& inputs
 void CameraAllocation::update_spare_capacity(double elapsed_s, const Inputs& inputs) {
   // A watched camera keeps its share in a shortage, but its backfill would displace the others' live video.
   const bool is_shedding = allocation_.main_share < 1 || grant_.shortage > 0;
+  // Backfill and redundancy yield to every wait for the CPU.
   const double live_delay_s =
       std::max(estimate_queue_delay_s(inputs, to_seconds(inputs.total_delay), compute_standing_delay_s(inputs)),
-               get_cpu_queue_delay_s(inputs));
+               kCpuDelayWeight * peak_cpu_delay_s_);
   const double delay_s =
-      std::max({to_seconds(inputs.backfill_delay), 2 * (is_shedding ? kNoSpareDelaySeconds : live_delay_s),
-                2 * kCpuDelayWeight * peak_cpu_delay_s_});
+      std::max(to_seconds(inputs.backfill_delay), 2 * (is_shedding ? kNoSpareDelaySeconds : live_delay_s));
   mean_backfill_delay_s_ = std::lerp(std::min(delay_s, 2 * kNoSpareDelaySeconds), mean_backfill_delay_s_,
                                      std::exp(-elapsed_s / kSpareMemorySeconds));
   latest_backfill_delay_s_ = delay_s;

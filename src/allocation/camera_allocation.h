@@ -50,7 +50,6 @@ class CameraAllocation {
   [[nodiscard]] double get_spare_share() const;
 
  private:
-  [[nodiscard]] double get_cpu_queue_delay_s(const Inputs& inputs) const;
   void update_main_share(MonotonicTime now, const Inputs& inputs);
   void update_spare_capacity(double elapsed_s, const Inputs& inputs);
 
@@ -64,6 +63,7 @@ class CameraAllocation {
   // These decay.
   double peak_standing_delay_s_ = 0;
   double peak_cpu_delay_s_ = 0;
+  double peak_cpu_backlog_s_ = 0;
   double peak_own_delay_s_ = 0;
   double mean_total_delay_s_ = 0;
   double latest_backfill_delay_s_ = 0;

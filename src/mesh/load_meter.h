@@ -19,8 +19,8 @@ class LoadMeter {
     const Duration delay = std::min(std::exchange(queue_delay_, queue_delay), queue_delay);
     price_s_ += (to_seconds(delay) - price_s_) * elapsed_s / window_s;
     // A wait in the socket does describe the time before it, for as long as it lasted.
-    const Duration max_delay =
-        std::clamp(std::exchange(previous_socket_delay_, socket_delay), kMaxLoneSocketDelay, kMaxSocketDelay);
+    const Duration max_delay = std::clamp(kMaxSocketDelayGrowth * std::exchange(previous_socket_delay_, socket_delay),
+                                          kFreeSocketDelay, kMaxSocketDelay);
     const double socket_s = to_seconds(std::clamp(socket_delay, 0us, max_delay));
     socket_delay_s_ += (socket_s * std::min(socket_s, elapsed_s) - socket_delay_s_ * elapsed_s) /
                        (elapsed_s + to_seconds(kSocketSmoothingTime));
@@ -52,8 +52,9 @@ class LoadMeter {
   // A longer wait soon counts in full, less the runtime's tick, or cameras would shed too little for a starved relay.
   static constexpr int kExcessDelayGain = 4;
   static constexpr Duration kMaxTickInterval = 4ms;
-  // A longer wait is a pause of the process, which says nothing about its load, unless the next wait is as long.
-  static constexpr Duration kMaxLoneSocketDelay = 100ms;
+  // A backlog grows from poll to poll. A wait that grows by a larger factor is a pause of the process, such as steal
+  // time, which says nothing about its load.
+  static constexpr int kMaxSocketDelayGrowth = 8;
   static constexpr Duration kMaxSocketDelay = 300ms;
 
   double price_s_ = 0;

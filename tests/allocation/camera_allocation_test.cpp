@@ -44,7 +44,23 @@ TEST_F(CameraAllocationTest, AWatchedCameraYieldsOnlyIfItsOwnBlocksWait) {
 }
 
 TEST_F(CameraAllocationTest, NoCameraIsSparedAWaitForTheCpu) {
-  EXPECT_EQ(run_for(100ms, {.cpu_delay = 200ms, .own_wait = 1200ms, .watcher_count = 255}).main_share, 0);
+  EXPECT_EQ(
+      run_for(100ms, {.cpu_delay = 200ms, .total_delay = 200ms, .own_wait = 1200ms, .watcher_count = 255}).main_share,
+      0);
+}
+
+TEST_F(CameraAllocationTest, CpuWaitsWithoutABacklogCostNoShare) {
+  const Allocation result = run_for(10s, {.cpu_delay = 200ms, .total_delay = 5ms, .own_wait = 2s});
+  EXPECT_EQ(result.main_share, 1);
+  EXPECT_EQ(allocation.get_spare_share(), 0);
+}
+
+// Measured on a full host, whose frames took 0.5 s at the median.
+TEST_F(CameraAllocationTest, ReportsNoOverloadForCpuWaitsThatMeetTheDeadline) {
+  allocation.set_grant(now, {});
+  EXPECT_EQ(run_for(2s, {.cpu_delay = 70ms, .total_delay = 38ms, .own_delay = 900ms, .own_wait = 1400ms}).main_share,
+            1);
+  EXPECT_LT(allocation.get_queue_delay(), kTargetQueueDelay);
 }
 
 TEST_F(CameraAllocationTest, APauseOfTheRelaysHostCostsNoShare) {

@@ -34,6 +34,21 @@ TEST_F(CpuDelayTest, ALateWakeUpIsNoLoad) {
   EXPECT_LT(mesh.get_mesh_node(TestMesh::kCamera).get_routing_table().find_route(0)->congestion_surcharge_m, 60);
 }
 
+// Returns the CPU delay after 100 cycles of polls. Each poll follows the previous one by its wait.
+Duration measure_cpu_delay(std::initializer_list<Duration> socket_delays) {
+  LoadMeter meter;
+  MonotonicTime now{100s};
+  for (int cycle = 0; cycle < 100; ++cycle) {
+    for (const Duration socket_delay : socket_delays) meter.add_sample(now += socket_delay, socket_delay, 0us, 0);
+  }
+  return meter.get_cpu_delay();
+}
+
+TEST(LoadMeterTest, CountsAGrowingBacklogButNoPause) {
+  EXPECT_EQ(measure_cpu_delay({1ms, 1ms, 1ms, 80ms}), 0us);
+  EXPECT_GT(measure_cpu_delay({1ms, 5ms, 20ms, 80ms}), 40ms);
+}
+
 TEST(BeaconSchedulerTest, AFlappingRouteCausesFewerBeaconsAsTheCpuDelayRises) {
   const auto count_beacons = [](Duration cpu_delay) {
     MonotonicTime now{100s};

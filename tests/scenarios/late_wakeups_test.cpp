@@ -29,5 +29,13 @@ TEST(LateWakeups, AddToTheLatencyAndCostNoVideo) {
   }
 }
 
+TEST(LateWakeups, StealTimeCausesNoShedding) {
+  const ScenarioRun run(
+      kSlowlyWakingRelays,
+      {"event=[{at_s = 0, action = 'steal', target = 'all_relays', share = 0.5, burst_ms = [10, 100]}]"});
+  EXPECT_EQ(run.get_figure("/shed_ratio"), 0);
+  EXPECT_GE(run.get_figure("/viewable_ratio"), 0.85);
+}
+
 }  // namespace
 }  // namespace ridgeline
