@@ -1,9 +1,11 @@
-# Bug 460: jitter makes a busy route shed (open)
+# Bug 460: jitter made a busy route shed
 
-- **Symptom.** The route of `LinkJitter.DoesNotThrottleABusyRoute` is 0.90 viewable on average over seeds 1 to 12, and 0.38 at worst, although its radios are a quarter
-  busy. Ten of these seeds gave 0.997 on c9c022c0, and 0.991 with the first [changes to block delivery](../block-delivery.md) alone, and 0.94 after 3bc71d59. It was not bisected.
-- **Cause.** Samples of seed 5 showed two errors. `ChannelMeter` takes jitter for the costs of reception, channel access and retries, so its utilization reaches 1.
-  And the ambient delay is sampled only in drains, which start at a wait of 40 ms, so for seconds it stayed at 0 to 26 ms beside waits of 30 to 50. The window then leaves a standing queue.
-- **Tried.** 100 ms more window gave 0.998 on the older link layer. Counting the ambient delay four times gave 0.993 on seeds 21 to 32, but 0.47 on seed 1. Doing so only below a
-  utilization of 0.5 gave 0.97 on 20 seeds. Neither was kept.
-- It has no expected-failure test, since any change of timing changes which seeds fail.
+- **Symptom.** The route of `LinkJitter.DoesNotThrottleABusyRoute` was 0.952 viewable on average over seeds 1 to 24, and 0.38 on seed 11, although its radios are a quarter busy.
+- **Cause.** The ambient delay is sampled from an aggregate that leaves while nothing is in flight, and a drain closed the window until then. But feedback leaves whatever the window,
+  and with a round trip of 80 ms a relay nearly always has some in flight. On seed 11, a relay's drains stopped its video for up to 0.5 s and gave no sample, so its ambient delay
+  stayed at 14 ms beside waits of 40. Its window was then a third of a round trip.
+- **Fix.** Only inbound frames count for a drain and for an unloaded sample. The same seeds give 0.997 on average and 0.975 at worst, with nothing shed or late. The rest is overtaken blocks.
+- **Tried.** An ack often covers the unloaded aggregate together with later ones, which discards the long samples. Deriving the sample from `max_ack_delay` gave 0.998 by itself, and 0.997 or 0.999
+  in two forms with the fix, which is within the noise. Counting the ambient delay four times gave 0.47 on one seed.
+- **Left.** `ChannelMeter` takes such jitter for the costs of reception and channel access, which doubles its utilization. `field_radio_loaded` had [another cause](../block-delivery.md).
+- **Tests.** That test, now with seed 11 and a limit of 0.95, and `ChannelSchedulerTest.ADrainEndsWhileOutboundFramesAreInFlight`.

@@ -116,7 +116,9 @@ bool ChannelScheduler::has_short_queue() const { return begin_time_ - overflow_t
 Airtime ChannelScheduler::compute_free_window() const {
   const Airtime window = std::max<Airtime>(base_window_ + 3 * ambient_delay_.get_delay(),
                                            kMinWindowFrameCount * std::max<Airtime>(frame_airtime_, kMinFrameLoad));
-  return (is_draining_ || begin_time_ > stall_time_ ? 0ns : window) - (total_airtime_ - departed_airtime_);
+  if (begin_time_ > stall_time_) return departed_airtime_ - total_airtime_;
+  if (is_draining_) return std::min(0ns, departed_airtime_ - inbound_end_airtime_);
+  return window - (total_airtime_ - departed_airtime_);
 }
 
 Duration ChannelScheduler::get_stall_duration(MonotonicTime now) const {
@@ -124,7 +126,7 @@ Duration ChannelScheduler::get_stall_duration(MonotonicTime now) const {
 }
 
 std::size_t ChannelScheduler::begin_aggregate(const LinkModel& link) {
-  is_unloaded_ = total_airtime_ == departed_airtime_;
+  is_unloaded_ = inbound_end_airtime_ <= departed_airtime_;
   if (is_unloaded_) {
     is_draining_ = false;
     drain_time_ = begin_time_ + std::max(kDrainInterval, kDrainRoundTripCount * round_trip_);
@@ -154,7 +156,8 @@ ChannelScheduler::Reservation ChannelScheduler::reserve_airtime(MonotonicTime no
   total_airtime_ += std::chrono::ceil<Airtime>(std::max<Airtime>(airtime, kMinFrameLoad) *
                                                std::max(aggregate.steadiness, meter_.get_retry_weight()));
   batch_budget_ -= airtime;
-  return {prediction, total_airtime_, is_unloaded_};
+  if (!aggregate.is_outbound) inbound_end_airtime_ = total_airtime_;
+  return {prediction, total_airtime_, is_unloaded_ && !aggregate.is_outbound};
 }
 
 void ChannelScheduler::confirm_departure(const Reservation& reservation) {

@@ -20,13 +20,16 @@ class ChannelScheduler {
     Duration timeout{};
     // See LinkModel::get_steadiness().
     double steadiness = 1;
+    // Packets toward a camera leave whatever the window, so a drain cannot stop them. They are short, and delay
+    // nothing.
+    bool is_outbound = false;
   };
   // The airtime of one data frame.
   struct Reservation {
     ChannelMeter::Prediction prediction;
     // What all data frames since boot have added to the window's load, up to this one.
     Airtime total_airtime{};
-    // Nothing was in flight before its aggregate, so the node's own frames cannot have delayed it.
+    // No inbound frame was in flight before its aggregate, so the node's own frames cannot have delayed it.
     bool is_unloaded = false;
   };
   // What an ack tells about the newest frame that it answers.
@@ -90,7 +93,7 @@ class ChannelScheduler {
   bool has_deferred_ = false;
   // Of the present aggregate.
   bool is_unloaded_ = false;
-  // The window is closed until nothing is in flight.
+  // The window is closed until no inbound frame is in flight.
   bool is_draining_ = false;
   MonotonicTime batch_time_ = kDistantPast;
   MonotonicTime begin_time_ = kDistantPast;
@@ -107,6 +110,8 @@ class ChannelScheduler {
   Duration round_trip_{};
   Airtime total_airtime_{};
   Airtime departed_airtime_{};
+  // `total_airtime_` after the newest frame that is not outbound.
+  Airtime inbound_end_airtime_{};
   // When the ack of the newest data frame is overdue.
   MonotonicTime overdue_time_ = kDistantPast;
   // When the ambient delay needs a new sample.

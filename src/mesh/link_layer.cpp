@@ -364,7 +364,8 @@ void LinkLayer::send_aggregate(MonotonicTime now, Neighbor& neighbor, std::span<
   const bool needs_ack_copy = neighbor.last_probe_via && is_punctual && sender.needs_ack_copy(now, packets);
   const bool needs_trailer = is_punctual && sender.needs_trailer(packets);
   const bool allows_deferred_ack = sender.allows_deferred_ack(packets.size());
-  const ChannelScheduler::Aggregate aggregate{neighbor.id, sender.get_timeout(), sender.get_model().get_steadiness()};
+  const ChannelScheduler::Aggregate aggregate{neighbor.id, sender.get_timeout(), sender.get_model().get_steadiness(),
+                                              is_outbound(packets.front()->header.kind)};
   for (PacketPointer& packet : packets) {
     ++(packet->transmission_count++ == 0 ? counters_.forwarded : counters_.retried);
     ++neighbor.sent_count;

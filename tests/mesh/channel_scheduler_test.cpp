@@ -49,6 +49,22 @@ TEST_F(ChannelSchedulerTest, AWaitBehindItsOwnFramesShrinksTheWindow) {
   EXPECT_LE(fill_window(), 5);
 }
 
+TEST_F(ChannelSchedulerTest, ADrainEndsWhileOutboundFramesAreInFlight) {
+  fill_window();
+  for (int index = 0; index < 32; ++index)
+    channel.add_delay_sample(reservation, {.excess_delay = 100ms, .round_trip = 200ms});
+  channel.defer_packets(now);
+  const ChannelScheduler::Aggregate feedback{.receiver = kSecond, .timeout = 1s, .is_outbound = true};
+  channel.confirm_departure(reservation);
+  EXPECT_FALSE(channel.reserve_airtime(now, feedback, 20us).is_unloaded);
+
+  channel.begin_batch(now);
+  ASSERT_TRUE(channel.has_room(now, /*is_link_silent=*/false));
+  channel.begin_aggregate(link);
+  EXPECT_TRUE(channel.reserve_airtime(now, {kFirst, kTimeout}, kDefaultFrameAirtime).is_unloaded);
+  EXPECT_FALSE(channel.reserve_airtime(now, feedback, 20us).is_unloaded);
+}
+
 TEST_F(ChannelSchedulerTest, ALossyLinkMaySendMoreWithoutAnAck) { EXPECT_GT(fill_window(0.2), 300); }
 
 TEST_F(ChannelSchedulerTest, TrialsBackOffWhileTwoLinksAreSilent) {

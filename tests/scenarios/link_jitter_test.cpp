@@ -54,11 +54,11 @@ TEST(LinkJitter, DelaysVideoWithOver100MillisecondsOnEachOfEightSlowHops) {
 
 // 12 Mbit/s on radios of 60 Mbit/s.
 TEST(LinkJitter, DoesNotThrottleABusyRoute) {
-  for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
+  for (const char* seed : {"seed=1", "seed=2", "seed=3", "seed=11"}) {
     SCOPED_TRACE(seed);
     const ScenarioRun run(kNightChain, {seed, "duration_s=15", "topology.hop_count=3", "topology.camera_count=8",
                                         "video.bitrate_kbit_s=1500", "radio.hop_delay_ms=[2, 80]"});
-    EXPECT_GE(run.get_figure("/viewable_ratio"), 0.85);
+    EXPECT_GE(run.get_figure("/viewable_ratio"), 0.95);
   }
 }
 
