@@ -186,6 +186,7 @@ MonotonicTime LiveSender::poll(MonotonicTime now) {
     }
     previous = &entry;
   }
+  if (uplink_.scheduler.may_expire_video()) uplink_.redundancy.record_expiring_queue();
   return deadline;
 }
 
@@ -248,7 +249,7 @@ void LiveSender::report_sent(Entry& entry) {
     send_ratio_ += (ratio - send_ratio_) / kSendRatioBlockCount;
   }
   if (stream_ != StreamKind::kMain) return;
-  uplink_.redundancy.record_sent(entry.header.id, sent_count, block.get_plan(), uplink_.scheduler.may_expire_video());
+  uplink_.redundancy.record_sent(entry.header.id, sent_count, block.get_plan());
   if (!entry.is_reported) return;
   observer_.on_sent(entry.header.id, static_cast<int>(block.count_source_symbols()), sent_count, false);
 }

@@ -42,12 +42,12 @@ RedundancyController::RedundancyController(const ProtocolOptions& options)
       link_retry_limit_(options.link_retry_limit),
       estimator_(link_retry_limit_ != 0 ? LossModel{} : kPromiseLimit) {}
 
-void RedundancyController::record_sent(BlockId block, int symbol_count, const CodingPlan& plan, bool may_expire) {
+void RedundancyController::record_sent(BlockId block, int symbol_count, const CodingPlan& plan) {
   // A block is recorded again after its reserve symbols.
   std::erase_if(sent_blocks_,
                 [&](const SentBlock& sent) { return sent.sequence == static_cast<std::uint16_t>(block.sequence); });
   sent_blocks_.push_back(
-      {static_cast<std::uint16_t>(block.sequence), {.sent_count = symbol_count, .plan = plan}, may_expire});
+      {static_cast<std::uint16_t>(block.sequence), {.sent_count = symbol_count, .plan = plan}, expiring_queue_count_});
   if (sent_blocks_.size() > kMaxTrackedBlocks) sent_blocks_.pop_front();
 }
 
@@ -55,8 +55,8 @@ void RedundancyController::handle_report(const ReceptionReport& report) {
   const auto match = std::ranges::find(sent_blocks_, report.sequence, &SentBlock::sequence);
   if (match == sent_blocks_.end()) return;
   LossEstimator::Sample sample = match->sample;
-  // A relay marks only what it sends soon after a drop, which a fade can prevent.
-  const bool is_congested = report.is_congested || match->may_expire;
+  // A relay marks only what it sends soon after a drop, so a block whose last symbols all expire has no mark.
+  const bool is_congested = report.is_congested || match->expiring_queue_count != expiring_queue_count_;
   sent_blocks_.erase(match);
   sample.received_count = report.received_count;
   sample.isolated_loss_count = report.isolated_loss_count;

@@ -13,12 +13,13 @@ class RedundancyController {
  public:
   explicit RedundancyController(const ProtocolOptions& options);
 
-  // `may_expire` tells that the route's queues are long enough for relays to drop the block's symbols.
-  void record_sent(BlockId block, int symbol_count, const CodingPlan& plan, bool may_expire = false);
+  void record_sent(BlockId block, int symbol_count, const CodingPlan& plan);
   void handle_report(const ReceptionReport& report);
 
   // Ignores the reports of the blocks sent so far. An outage, unlike the radios' loss, says nothing about later blocks.
   void record_outage() { sent_blocks_.clear(); }
+  // The route's queues are long enough for relays to drop video, which may be that of any block without a report.
+  void record_expiring_queue() { ++expiring_queue_count_; }
 
   // kNarrow is for a route whose queue delays the confirmations that would cancel most repair symbols.
   enum class Margin : std::uint8_t { kFull, kNarrow };
@@ -30,7 +31,8 @@ class RedundancyController {
   struct SentBlock {
     std::uint16_t sequence = 0;
     LossEstimator::Sample sample;
-    bool may_expire = false;
+    // When the block was sent.
+    std::uint64_t expiring_queue_count = 0;
   };
 
   void add_congested_sample(const LossEstimator::Sample& sample);
@@ -42,6 +44,7 @@ class RedundancyController {
   Switches switches_;
   int link_retry_limit_;
   std::deque<SentBlock> sent_blocks_;
+  std::uint64_t expiring_queue_count_ = 0;
   LossEstimator estimator_;
 };
 

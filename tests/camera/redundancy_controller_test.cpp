@@ -56,11 +56,20 @@ TEST(RedundancyControllerTest, NeitherAnOutageNorAQueueThatExpiresVideoRaisesThe
   for (const bool is_outage : {true, false}) {
     RedundancyController controller({.link_retry_limit = 0});
     const CodingPlan plan = controller.make_plan(kBlockBytes, false);
-    controller.record_sent({1, 1}, 100, plan, /*may_expire=*/!is_outage);
-    if (is_outage) controller.record_outage();
+    controller.record_sent({1, 1}, 100, plan);
+    is_outage ? controller.record_outage() : controller.record_expiring_queue();
     controller.handle_report({.sequence = 1, .received_count = 5});
     EXPECT_EQ(controller.make_plan(kBlockBytes, false).send_ratio, plan.send_ratio);
   }
+}
+
+TEST(RedundancyControllerTest, LossAfterAQueueHasDrainedRaisesTheSendRatio) {
+  RedundancyController controller({.link_retry_limit = 0});
+  const CodingPlan plan = controller.make_plan(kBlockBytes, false);
+  controller.record_expiring_queue();
+  controller.record_sent({1, 1}, 100, plan);
+  controller.handle_report({.sequence = 1, .received_count = 5});
+  EXPECT_GT(controller.make_plan(kBlockBytes, false).send_ratio, plan.send_ratio);
 }
 
 TEST(RedundancyControllerTest, LossAndBurstinessEachRaiseTheSendRatio) {
