@@ -105,8 +105,16 @@ TEST(Overload, OfHalfDuplexRadiosWithoutLinkRetriesIsNotTakenForAFade) {
 
 // None of the watched cameras' blocks is confirmed, so only the wait for a confirmation can make them yield.
 TEST(Overload, ByWatchedCamerasWithoutLinkRetriesFreezesNoPicture) {
-  const ScenarioRun run(generate_shortage_scenario(5100151), {"duration_s=40", "drain_s=2"});
+  const ScenarioRun run(generate_shortage_scenario(5100151),
+                        {"duration_s=40", "drain_s=2", "video.bitrate_kbit_s=440"});
   EXPECT_GT(run.get_figure("/shed_ratio"), 0.3);
+  EXPECT_LT(run.get_figure("/longest_freeze_ms"), 5000);
+}
+
+// The radios lose 2%. If the symbols that expire in the first queues count as radio loss, the send ratio rises to 8.
+TEST(Overload, WithoutLinkRetriesIsNotProlongedByRedundancy) {
+  const ScenarioRun run(generate_shortage_scenario(5100151), {"duration_s=40", "drain_s=2"});
+  EXPECT_GT(run.get_figure("/viewable_ratio"), 0.4);
   EXPECT_LT(run.get_figure("/longest_freeze_ms"), 5000);
 }
 
