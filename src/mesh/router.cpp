@@ -289,19 +289,22 @@ void Router::price_candidates(MonotonicTime now, Route& route, const RadioPrices
     Candidate& candidate = set.candidates[index];
     const double surcharge_m = surcharges_m[index];
     if (!candidate.is_feasible) {
+      candidate.weight = 0;
+      if (candidate.is_child) continue;
       const double price_weight =
           kBypassPriceWeight +
           kHalfDuplexBypassPriceWeight * candidate.neighbor->channel->get_meter().get_reception_weight();
       const double cost = std::max(0.0, surcharge_m - min_surcharge_m) / temperature_m +
                           price_weight * kSurchargeExponent * std::log(surcharge_m / base_m);
-      candidate.weight = candidate.is_child ? 0 : candidate.idle_weight * compute_weight(cost);
+      candidate.weight = candidate.idle_weight * compute_weight(cost);
       continue;
     }
     double idle_weight = candidate.idle_weight;
     if (candidate.is_primary) {
-      const double excess_cost = std::max(0.0, -std::log(idle_weight) - kMaxContendedIdleCost);
-      idle_weight *=
-          std::exp(get_contention_weight(*candidate.neighbor) * (1 - base_m / min_surcharge_m) * excess_cost);
+      if (const double contention = get_contention_weight(*candidate.neighbor); contention > 0) {
+        const double excess_cost = std::max(0.0, -std::log(idle_weight) - kMaxContendedIdleCost);
+        idle_weight *= std::exp(contention * (1 - base_m / min_surcharge_m) * excess_cost);
+      }
       candidate.weight = idle_weight * std::pow(min_surcharge_m / surcharge_m, kSurchargeExponent);
     } else {
       // The hop's lack of progress counts as a surcharge, so that its weight does not grow with the congestion.

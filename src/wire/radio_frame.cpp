@@ -236,8 +236,8 @@ AckFrame read_ack_frame(ByteReader& reader, LinkTime own_time, unsigned first_by
                  .answers_probe = (first_byte & kHasWholeTime) != 0,
                  .is_deferred = first_byte == kDeferredAckMarker};
   for (std::size_t first_bit = 0; first_bit < frame.range.span; first_bit += 8) {
-    const auto bits = reader.read<std::uint8_t>();
-    for (std::size_t bit = 0; bit < 8; ++bit) frame.received[first_bit + bit] = (bits >> bit & 1) != 0;
+    for (unsigned bits = reader.read<std::uint8_t>(); bits != 0; bits &= bits - 1)
+      frame.received[first_bit + std::countr_zero(bits)] = true;
   }
   // An echo is in the past, so the whole range of its 16 bits lies there.
   frame.echo_time = read_truncated_time(reader, own_time - kMaxLinkTimeError.count());
