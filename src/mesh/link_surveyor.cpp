@@ -24,6 +24,22 @@ bool is_abrupt_slowdown(Airtime previous_airtime, Airtime airtime) {
   return airtime > kAbruptSlowdownFactor * previous_airtime && airtime > kMinAbruptAirtime;
 }
 
+// Whether `neighbor`'s link has become kAbruptSlowdownFactor times slower than all others, which have one rate. Equal
+// links slow together, at any airtime. One stale link would make the router count the others as slow links, and this
+// node's prices would not compare with those of the nodes that have measured all of theirs.
+bool leaves_common_rate(const Neighbor& neighbor, Airtime airtime, const NeighborList& neighbors) {
+  Airtime shortest = Airtime::max();
+  Airtime longest{};
+  for (const auto& other : neighbors) {
+    if (other.get() == &neighbor || other->id.role == Role::kCamera || !other->sender.is_up()) continue;
+    shortest = std::min(shortest, other->sender.get_model().get_frame_airtime());
+    longest = std::max(longest, other->sender.get_model().get_frame_airtime());
+  }
+  const auto threshold = kAbruptSlowdownFactor * longest;
+  return shortest <= longest && longest < kRateChangeRatio * shortest && airtime > threshold &&
+         neighbor.sender.get_model().get_frame_airtime() <= threshold;
+}
+
 // No link of `channel` is faster than the one that was measured last, until it is measured itself.
 void assume_slowdown(ChannelScheduler& channel, const NeighborList& neighbors) {
   channel.record_slowdown();
@@ -46,7 +62,8 @@ void LinkSurveyor::record_report(MonotonicTime now, Neighbor& neighbor, Airtime 
   channel.set_frame_airtime(std::max(frame_airtime, min_airtime));
   const Airtime airtime = channel.get_frame_airtime();
   const bool was_assumed = model.is_airtime_assumed();
-  const bool is_abrupt = is_abrupt_slowdown(model.get_frame_airtime(), airtime);
+  const bool is_abrupt =
+      is_abrupt_slowdown(model.get_frame_airtime(), airtime) || leaves_common_rate(neighbor, airtime, neighbors);
   if (!was_assumed) detect_rate_change(now, model.get_frame_airtime(), airtime);
   model.record_airtime_report(now, airtime);
   if (is_abrupt && !was_assumed) assume_slowdown(channel, neighbors);

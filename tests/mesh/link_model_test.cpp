@@ -1,7 +1,9 @@
 // A node measures the rate of each link, and what keeps its radio busy.
 #include <gtest/gtest.h>
 
+#include "mesh/link_surveyor.h"
 #include "mesh/test_mesh.h"
+#include "mesh/test_neighbors.h"
 
 namespace ridgeline {
 namespace {
@@ -81,6 +83,25 @@ TEST(LinkModelTest, AFadeCountsWithAllOfItsBatches) {
   }
   EXPECT_NEAR(model.get_estimate(kNow + 1s).reception_rate, 10.0 / 19, 0.02);
   EXPECT_LT(model.get_steadiness(), 0.25);
+}
+
+// Measures three links at `airtimes`, and then the first at each of `later_airtimes`. Returns the last link's estimate.
+Airtime estimate_idle_link(std::array<Airtime, 3> airtimes, std::initializer_list<Airtime> later_airtimes) {
+  TestNeighbors node;
+  LinkSurveyor surveyor;
+  for (std::uint32_t index = 0; index < airtimes.size(); ++index)
+    node.add_neighbor({Role::kRelay, index}, 2000).sender.get_model().record_airtime_report(kNow, airtimes[index]);
+  for (const Airtime airtime : later_airtimes)
+    surveyor.record_report(kNow + 1s, *node.neighbors.front(), airtime, node.neighbors);
+  return node.neighbors.back()->sender.get_model().get_frame_airtime();
+}
+
+TEST(LinkSurveyorTest, AssumesTheSlowdownOfOneLinkForAllOnlyIfTheyHadOneRate) {
+  EXPECT_EQ(estimate_idle_link({200us, 210us, 190us}, {800us}), 800us);
+  EXPECT_EQ(estimate_idle_link({200us, 210us, 190us}, {400us, 800us}), 800us);
+  EXPECT_EQ(estimate_idle_link({200us, 210us, 190us}, {400us}), 190us);
+  EXPECT_EQ(estimate_idle_link({200us, 300us, 190us}, {800us}), 190us);
+  EXPECT_EQ(estimate_idle_link({800us, 210us, 190us}, {810us}), 190us);
 }
 
 TEST(LinkModelTest, MeasuresALinkWithoutDataAndFollowsItsRate) {
