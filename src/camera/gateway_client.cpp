@@ -28,6 +28,9 @@ constexpr double kSurchargeWeight = 1.1;
 constexpr double kSurchargeScaleM = 3000;
 constexpr double kDelayWeight = 2;
 constexpr Duration kDelayScale = 300ms;
+// Each overloaded gateway sheds until its queue has the same length, so only their shortages tell them apart. A tenth
+// of a unit of shortage must outweigh the noise of the other terms.
+constexpr double kShortageWeight = 12;
 // A queue grows by the excess of its load, so its trend shows how many cameras must leave a second before its length
 // does, and also when enough have left. The delay is extrapolated by the product of these.
 constexpr double kTrendMemorySeconds = 0.7;
@@ -114,6 +117,7 @@ std::optional<FeedbackMessage> GatewayClient::open_feedback(MonotonicTime now, G
   contact.lacks_archive_quorum = feedback->lacks_archive_quorum;
   contact.is_turned_away = feedback->is_turned_away;
   contact.feedback_time = now;
+  contact.load.shortage = feedback->grant.shortage;
   if (!is_same_boot || (feedback->watcher_count > 0 && !is_watched(now))) contact.status_time = kDistantPast;
   if (feedback->watcher_count > 0) {
     watched_until_ = now + kWatchedLinger;
@@ -206,7 +210,8 @@ GatewayClient::Choice GatewayClient::find_best_gateway(Duration elapsed) {
     double cost_m = compute_unloaded_cost_m(route);
     if (cost_m > min_unloaded_cost_m + kImmediateSwitchMarginM) continue;
     const RouteLoad& load = contacts_.at(route.gateway).load;
-    cost_m += unit_m * (route.gateway == primary_ ? load.value : load.peak);
+    cost_m +=
+        unit_m * ((route.gateway == primary_ ? load.value : load.peak) + kShortageWeight * std::log1p(load.shortage));
     if (route.gateway == primary_) primary_cost_m = cost_m;
     if (cost_m < best_cost_m) {
       best = &route;

@@ -49,6 +49,8 @@ class GatewayClient {
     // A loaded gateway looks idle between bursts of synchronized keyframes.
     double peak = 0;
     double mean_standing_delay_s = 0;
+    // RateGrant::shortage of the last feedback. It is steady, and counts beside `value` or `peak`.
+    double shortage = 0;
 
     void update(const Route& route, Duration elapsed);
   };

@@ -56,6 +56,25 @@ TEST_F(GatewayClientTest, LeavesAFailedGatewayWhileNoBlockIsPlanned) {
   EXPECT_EQ(client.get_primary(), 1U);
 }
 
+TEST_F(GatewayClientTest, MovesToAGatewayWithALowerShortageAlthoughTheirQueuesAreEqual) {
+  run_for(900ms, {true, true});
+  const SealScope scope{Key{2}, 2, SealPurpose::kFeedback, BootId{3}};
+  const MonotonicTime now{100'900ms};
+  std::uint64_t counter = 0;
+  const auto select_primary = [&](std::array<double, 2> shortages) {
+    for (GatewayId gateway = 0; gateway < shortages.size(); ++gateway) {
+      FeedbackMessage feedback{.status_counter = 1, .has_clock_bound = true};
+      feedback.grant.shortage = shortages.at(gateway);
+      const Bytes payload = seal_message(scope, {BootId{gateway + 1}, ++counter}, encode_feedback(feedback));
+      EXPECT_TRUE(client.open_feedback(now, gateway, payload));
+    }
+    client.select_primary(now, /*elapsed=*/10min);
+    return client.get_primary();
+  };
+  EXPECT_EQ(select_primary({3, 3}), 0U);
+  EXPECT_EQ(select_primary({3, 0}), 1U);
+}
+
 TEST_F(GatewayClientTest, StaysWatchedWhileTheWatcherCountFalls) {
   run_for(900ms, {true, false});
   const SealScope scope{Key{2}, 2, SealPurpose::kFeedback, BootId{3}};
