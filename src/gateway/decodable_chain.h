@@ -12,6 +12,7 @@ class DecodableChain {
   // `picture_time` is when the block gave a live picture, or kDistantPast if it gave none or that time is unknown.
   void add_block(MonotonicTime picture_time, BlockId id, bool is_keyframe) {
     if (id <= last_block_) return;
+    if (is_keyframe && id != last_block_.get_successor()) run_start_block_ = id;
     if (is_keyframe) last_block_ = id;
     later_blocks_.insert(id);
     if (later_blocks_.size() > kMaxLaterBlockCount) later_blocks_.erase(std::prev(later_blocks_.end()));
@@ -23,6 +24,8 @@ class DecodableChain {
   }
 
   [[nodiscard]] BlockId get_last_block() const { return last_block_; }
+  // No block is missing from this one to get_last_block().
+  [[nodiscard]] BlockId get_run_start_block() const { return run_start_block_; }
   // The last decodable block that gave a live picture, and when it did.
   [[nodiscard]] BlockId get_last_live_block() const { return last_live_block_; }
   [[nodiscard]] MonotonicTime get_advance_time() const { return advance_time_; }
@@ -37,6 +40,7 @@ class DecodableChain {
   static constexpr std::size_t kMaxLaterBlockCount = 64;
 
   BlockId last_block_;
+  BlockId run_start_block_;
   BlockId last_live_block_;
   std::set<BlockId> later_blocks_;
   MonotonicTime advance_time_ = kDistantPast;

@@ -195,7 +195,7 @@ SourceState Directory::compute_state(MonotonicTime now, const Camera& camera, co
   if (!record.picture) return state;
   state.last_block = record.picture->block;
   if (state.stall_cause) return state;
-  state.last_block.sequence = 0;
+  state.last_block = std::max(BlockId{state.last_block.epoch}, camera.chains.main.get_run_start_block());
   if (camera.chains.main.has_gap()) state.chain_state = ChainState::kWaiting;
   if (is_undecodable(now, record.picture->camera)) state.chain_state = ChainState::kBroken;
   return state;
@@ -341,6 +341,11 @@ CameraSnapshot Directory::get_camera(MonotonicTime now, CameraId id) const {
     snapshot.last_picture_age = now - picture->capture_time;
   } else if (!snapshot.stall_cause) {
     snapshot.stall_cause = GapCause::kNoRoute;
+  }
+  if (const SourceState* verdict = find_remote_verdict(camera)) {
+    if (!verdict->stall_cause) snapshot.run_start_block = verdict->last_block;
+  } else if (snapshot.gateway == self_) {
+    snapshot.run_start_block = camera.chains.main.get_run_start_block();
   }
   // Viewers of early frames have video, although the block is overdue for viewers of whole blocks.
   if (now < camera.frame_timeout_time) snapshot.stall_cause.reset();

@@ -365,7 +365,8 @@ class Gateway::Implementation final : private PeerRouter::Listener,
     observations.reserve(cameras.size());
     for (const CameraId camera : cameras) {
       CameraSnapshot snapshot = directory.get_camera(now, camera);
-      observations.push_back({camera, snapshot.stall_cause, snapshot.reduced_quality_cause, std::move(snapshot.route)});
+      observations.push_back({camera, snapshot.stall_cause, snapshot.reduced_quality_cause, std::move(snapshot.route),
+                              snapshot.run_start_block, snapshot.has_substream});
     }
     return observations;
   }

@@ -41,7 +41,7 @@ struct SourceState {
   bool is_primary = false;
   bool has_substream_video = false;
   std::optional<GapCause> stall_cause;
-  // The newest block. Unless the camera is stalled, only its epoch, so that the state does not change with each block.
+  // The newest block if the camera is stalled. Otherwise the first of its gapless run, which changes only with a loss.
   // Unless `is_primary`, the last decodable block while media still arrives here, and otherwise zero.
   BlockId last_block;
   // So many peers subscribe that they must share relaying gateways.

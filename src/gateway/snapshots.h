@@ -23,6 +23,8 @@ struct CameraSnapshot {
   // The capture time and the age of the newest block or still. Empty if there is none.
   std::optional<UtcTime> last_picture_utc;
   std::optional<Duration> last_picture_age;
+  // The main stream has lost no block since this one. Empty if that is unknown.
+  std::optional<BlockId> run_start_block;
   // From the camera's last CameraStatus.
   std::vector<NodeId> route;
   double symbol_loss = 0;

@@ -17,6 +17,8 @@ constexpr Duration kMinOutage = 500ms;
 constexpr Duration kMinRequestInterval = 500ms;
 constexpr Duration kMaxRequestInterval = 2s;
 constexpr int kOutagePerRequestInterval = 60;
+// A node that starts with revoked keys may find a route to their thief, so it asks for this long whatever its route.
+constexpr Duration kStartRequestDuration = 5s;
 // A neighbor's ticket may be outdated itself.
 constexpr Duration kTicketTimeout = 30s;
 // Requests are not authenticated.
@@ -132,7 +134,7 @@ MonotonicTime TicketServer::poll(MonotonicTime now, Radio& radio) {
 }
 
 TicketClient::TicketClient(NodeId self, const Key& provisioning_key, MonotonicTime now)
-    : self_(self), provisioning_key_(provisioning_key), outage_time_(now) {}
+    : self_(self), provisioning_key_(provisioning_key), outage_time_(now), boot_time_(now) {}
 
 void TicketClient::set_own_keys(MonotonicTime now, std::uint64_t serial, const NodeKeys& keys) {
   own_serial_ = serial;
@@ -196,20 +198,21 @@ std::optional<NodeKeys> TicketClient::take_new_keys() { return std::exchange(new
 
 MonotonicTime TicketClient::poll(MonotonicTime now, bool has_route, Radio& radio) {
   outage_time_ = has_route ? kNever : std::min(outage_time_, now);
-  if (has_route) return kNever;
-  if (ticket_serial_ > 0 && now - outage_time_ >= kTicketTimeout) {
+  const bool is_starting = now < boot_time_ + kStartRequestDuration;
+  if (has_route && !is_starting) return kNever;
+  if (ticket_serial_ > 0 && outage_time_ <= now - kTicketTimeout) {
     set_own_keys(now, own_serial_, own_keys_);
     new_keys_ = own_keys_;
   }
-  request_time_ = std::max(request_time_, outage_time_ + kMinOutage);
+  if (!is_starting) request_time_ = std::max(request_time_, outage_time_ + kMinOutage);
   if (now < request_time_) return request_time_;
   Bytes request = start_frame(FrameType::kRequest);
   ByteWriter writer(request);
   write_radio_node_id(writer, self_);
   writer.write(get_serial());
   radio.broadcast(now, request);
-  request_time_ =
-      now + std::clamp((now - outage_time_) / kOutagePerRequestInterval, kMinRequestInterval, kMaxRequestInterval);
+  const Duration outage = now - std::min(outage_time_, now);
+  request_time_ = now + std::clamp(outage / kOutagePerRequestInterval, kMinRequestInterval, kMaxRequestInterval);
   return request_time_;
 }
 

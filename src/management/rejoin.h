@@ -85,7 +85,8 @@ class TicketServer {
   MonotonicTime offer_time_ = kDistantPast;
 };
 
-// Asks for a ticket while its node has no route. Its keys are held in memory only, until the node has new files.
+// Asks for a ticket while its node has no route, and after its start. Its keys are held in memory only, until the node
+// has new files.
 class TicketClient {
  public:
   TicketClient(NodeId self, const Key& provisioning_key, MonotonicTime now);
@@ -120,6 +121,7 @@ class TicketClient {
   std::optional<Introduction> introduction_;
   // Since when the node has had no route with its present keys, or kNever.
   MonotonicTime outage_time_;
+  MonotonicTime boot_time_;
   MonotonicTime request_time_ = kDistantPast;
 };
 

@@ -47,9 +47,8 @@ constexpr Duration kMaxVideoTimeout = 60s;
 constexpr Duration kDroppedNeighborTimeout = kCallTimeout + 5s;
 constexpr const char* kStoppedReason = "its rollout has stopped";
 
-// Empty while the video arrives: its next proof may be under way.
-std::string describe_missing_video(const CameraObservation& observation, const ExpectedVideo& video) {
-  const std::optional<GapCause> cause = observation.find_cause(video.needs_main_stream);
+// Empty without a `cause`.
+std::string describe_missing_video(const ExpectedVideo& video, std::optional<GapCause> cause) {
   if (!cause) return {};
   return "the video of " + to_string(NodeId{Role::kCamera, video.camera}) +
          " has stopped: " + std::string(to_string(*cause));
@@ -278,12 +277,12 @@ Rollout::TrialHealth Rollout::check_trial(MonotonicTime now, std::uint32_t index
     if (!indexes_.contains({Role::kCamera, video.camera})) continue;
     const MonotonicTime proof_time = video_.get_proof_time(node, video);
     health.has_recovered &= proof_time >= recovery_time;
-    health.is_proven &= proof_time >= std::max(recovery_time, soak_end_time);
+    health.is_proven &= video_.is_proven_since(node, video, std::max(recovery_time, soak_end_time));
     const MonotonicTime timeout_start = now - std::clamp(settings.revert_timeout, kMinVideoTimeout, kMaxVideoTimeout);
     // On a long chain, one relay's restart delays the orders of the next, and each interrupts the video again.
     if (std::max({observation_time, proof_time, video_.get_wake_time(video.camera)}) <= timeout_start &&
         health.failure.empty() && find_last_restart_time(video.camera) <= timeout_start)
-      health.failure = describe_missing_video(video_.get_observation(video.camera), video);
+      health.failure = describe_missing_video(video, video_.find_cause(video));
   }
   return health;
 }

@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kMaxBaselinePictureAge = 15s;
 // A stall of promise 5's 5 s, and the time until the next proof.
 constexpr Duration kMaxInterruptedProofAge = 5s + VideoMonitor::kProofDuration;
+// Below the shortest timeout of a trial's video.
+constexpr Duration kMinLastingFailureDuration = 10s;
+// The first gap after a stall is that stall's own.
+constexpr int kMinRecurringGapCount = 2;
 
 // Only a camera's status gives these causes, so its route works.
 bool is_source_failure(std::optional<GapCause> cause) {
@@ -17,7 +21,8 @@ bool is_source_failure(std::optional<GapCause> cause) {
 
 }  // namespace
 
-void VideoMonitor::Proof::add_sample(MonotonicTime now, bool has_video) {
+void VideoMonitor::Proof::add_sample(MonotonicTime now, bool has_video, bool has_gap) {
+  if (has_gap) start_time = now;
   start_time = has_video ? std::min(start_time, now) : kNever;
   if (start_time <= now - kProofDuration) end_time = now;
 }
@@ -32,16 +37,24 @@ void VideoMonitor::add_samples(MonotonicTime now, std::vector<CameraObservation>
   cameras_by_node_.reset();
   for (CameraObservation& observation : observations) {
     Camera& camera = cameras_[observation.camera];
+    const bool has_main_gap =
+        observation.run_start_block &&
+        std::exchange(camera.run_start_block, observation.run_start_block) != observation.run_start_block;
     for (const bool needs_main_stream : {false, true}) {
       const std::optional<GapCause> cause = observation.find_cause(needs_main_stream);
       // A node switches off only a camera whose video works.
       const bool has_video = !cause || cause == GapCause::kReserve;
       const std::size_t index = needs_main_stream ? 1 : 0;
-      camera.video.at(index).add_sample(now, !was_interrupted && has_video);
+      const bool has_gap = has_main_gap && (needs_main_stream || !observation.has_substream);
+      camera.video.at(index).add_sample(now, !was_interrupted && has_video, has_gap);
       if (has_video || is_source_failure(cause)) camera.picture_times.at(index) = has_video ? now : kDistantPast;
       if (cause == GapCause::kReserveWaking) camera.wake_time = now;
-      camera.route.at(index).add_sample(now, !was_interrupted && (!cause || is_source_failure(cause)));
+      if (is_source_failure(cause)) camera.source_failure_time = now;
+      camera.route.at(index).add_sample(now, !was_interrupted && (!cause || is_source_failure(cause)),
+                                        has_gap && camera.source_failure_time < now - kProofDuration);
     }
+    const bool is_main_unproven = !observation.find_cause(true) && camera.video.back().end_time != now;
+    camera.gap_count = is_main_unproven ? camera.gap_count + (has_main_gap ? 1 : 0) : 0;
     std::vector<MonotonicTime> hop_times;
     hop_times.reserve(observation.route.size());
     for (const NodeId relay : observation.route) hop_times.push_back(std::min(now, camera.get_hop_time(relay)));
@@ -101,6 +114,20 @@ MonotonicTime VideoMonitor::get_proof_time(NodeId node, const ExpectedVideo& vid
   const std::size_t index = video.needs_main_stream ? 1 : 0;
   if (video.is_intermittent) return camera.picture_times.at(index);
   return (node.role == Role::kCamera ? camera.video : camera.route).at(index).end_time;
+}
+
+bool VideoMonitor::is_proven_since(NodeId node, const ExpectedVideo& video, MonotonicTime time) const {
+  if (get_proof_time(node, video) < time) return false;
+  const Camera& camera = find_camera(video.camera);
+  const std::size_t index = video.needs_main_stream ? 1 : 0;
+  return node.role == Role::kCamera || camera.video.at(index).end_time >= time ||
+         camera.route.at(index).start_time <= sample_time_ - kMinLastingFailureDuration;
+}
+
+std::optional<GapCause> VideoMonitor::find_cause(const ExpectedVideo& video) const {
+  const Camera& camera = find_camera(video.camera);
+  if (camera.gap_count >= kMinRecurringGapCount) return GapCause::kRadioLoss;
+  return camera.observation.find_cause(video.needs_main_stream);
 }
 
 const VideoMonitor::Camera& VideoMonitor::find_camera(CameraId camera) const {

@@ -16,6 +16,8 @@ struct CameraObservation {
   std::optional<GapCause> stall_cause;
   std::optional<GapCause> reduced_quality_cause;
   std::vector<NodeId> route;
+  std::optional<BlockId> run_start_block;
+  bool has_substream = false;
 
   // Empty while that video arrives.
   [[nodiscard]] std::optional<GapCause> find_cause(bool needs_main_stream) const {
@@ -23,8 +25,8 @@ struct CameraObservation {
   }
 };
 
-// Knows when each camera last had a *proof*: kProofDuration of uninterrupted video. A single picture is none, since a
-// crippled relay passes one now and then.
+// Knows when each camera last had a *proof*: kProofDuration without a stall or a lost block. Stalls alone do not
+// suffice, since a camera is live for a second after each picture, and a crippled relay can pass that many.
 class VideoMonitor {
  public:
   static constexpr Duration kSampleInterval = 500ms;
@@ -42,6 +44,11 @@ class VideoMonitor {
   // When the last proof of `video` ended. A relay is not to blame for a camera's source, so for a `node` that is one,
   // the camera's reports that its source has failed count as video.
   [[nodiscard]] MonotonicTime get_proof_time(NodeId node, const ExpectedVideo& video) const;
+  // Whether a proof of `video` since `time` suffices to confirm the trial of `node`. A short failure of the source says
+  // nothing about a relay, so only a lasting one does.
+  [[nodiscard]] bool is_proven_since(NodeId node, const ExpectedVideo& video, MonotonicTime time) const;
+  // Empty while `video` arrives, so that its next proof may be under way.
+  [[nodiscard]] std::optional<GapCause> find_cause(const ExpectedVideo& video) const;
   // When the camera last waited for its boot after the reserve mode, which neither proves nor fails its video.
   [[nodiscard]] MonotonicTime get_wake_time(CameraId camera) const { return find_camera(camera).wake_time; }
   // Whether some camera's present proof has crossed `relay` throughout.
@@ -55,7 +62,8 @@ class VideoMonitor {
     MonotonicTime start_time = kNever;
     MonotonicTime end_time = kDistantPast;
 
-    void add_sample(MonotonicTime now, bool has_video);
+    // `has_gap`: blocks are missing since the previous sample.
+    void add_sample(MonotonicTime now, bool has_video, bool has_gap);
   };
   struct Camera {
     CameraObservation observation;
@@ -67,6 +75,11 @@ class VideoMonitor {
     // The last samples with video. A failure of the source resets them.
     std::array<MonotonicTime, 2> picture_times{kDistantPast, kDistantPast};
     MonotonicTime wake_time = kDistantPast;
+    MonotonicTime source_failure_time = kDistantPast;
+    // The last one that was known.
+    std::optional<BlockId> run_start_block;
+    // The gaps in the main stream since its last stall or proof.
+    int gap_count = 0;
 
     // kNever if `relay` is not on its route.
     [[nodiscard]] MonotonicTime get_hop_time(NodeId relay) const;

@@ -46,7 +46,6 @@ class RestartCause : public ::testing::TestWithParam<std::vector<std::string>> {
     return causes;
   }
 
- private:
   std::vector<CameraSnapshot> list_cameras() {
     std::vector<CameraSnapshot> cameras;
     for (const GatewayId gateway : {0, 1}) {
@@ -73,6 +72,26 @@ const auto kBlamesTheMesh = ::testing::Contains(::testing::AnyOf("radio_loss", "
 TEST_P(RestartCause, RestartedCamerasBlameNoRadio) {
   const std::vector<NodeId> cameras{{Role::kCamera, 0}, {Role::kCamera, 1}, {Role::kCamera, 2}, {Role::kCamera, 3}};
   EXPECT_THAT(collect_causes(cameras), ::testing::Not(kBlamesTheMesh));
+}
+
+TEST_P(RestartCause, BothGatewaysReportTheSameGaplessRunUntilBlocksAreLost) {
+  const auto list_run_starts = [&] {
+    cluster_->run_until(cluster_->get_time() + 10s);
+    std::vector<std::optional<BlockId>> blocks;
+    for (const CameraSnapshot& camera : list_cameras()) {
+      if (camera.camera == 0) blocks.push_back(camera.run_start_block);
+    }
+    return blocks;
+  };
+  const auto first_blocks = list_run_starts();
+  ASSERT_THAT(first_blocks, ::testing::ElementsAre(::testing::Ne(std::nullopt), first_blocks.front()));
+  EXPECT_EQ(list_run_starts(), first_blocks);
+  SimulatedHost& host = cluster_->get_host({Role::kCamera, 0});
+  host.set_faults({.is_radio_isolated = true});
+  cluster_->run_until(cluster_->get_time() + 4s);
+  host.set_faults({});
+  const auto later_blocks = list_run_starts();
+  EXPECT_THAT(later_blocks, ::testing::ElementsAre(::testing::Gt(first_blocks.front()), later_blocks.front()));
 }
 
 TEST(CameraRecord, KeepsTheCongestionThatACameraReportsToARestartedGateway) {

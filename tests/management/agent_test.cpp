@@ -290,6 +290,19 @@ TEST_F(AgentTest, TakesNewGatewayKeysOnlyFromTheWorkstationAndEvenWithARoute) {
   EXPECT_EQ(send_ticket(key, 6, 'B', kManagementKey), std::pair('C', new_key));
 }
 
+TEST_F(AgentTest, ANodeThatStartsWithRevokedKeysAsksForItsTicketDespiteARoute) {
+  const Key new_key{9};
+  for (const Duration loss_duration : {0s, 3s}) {
+    tickets.set_tickets({});
+    boot_node();
+    run_for(loss_duration);
+    ASSERT_EQ(management_key, kManagementKey);
+    tickets.set_tickets({{kNode, seal_ticket(signer.derive_provisioning_key(kNode), 7, {'C'}, new_key, 1)}});
+    run_for(600ms);
+    EXPECT_EQ(std::pair(mesh_key, management_key), std::pair('C', new_key));
+  }
+}
+
 TEST_F(AgentTest, InstalledFilesRefuseATicketFromBeforeTheirKeys) {
   key_epoch = 1;
   is_routed = false;

@@ -145,7 +145,8 @@ class TrialHealthTest : public testing::Test {
 
   [[nodiscard]] CameraObservation observe_camera() const {
     CameraObservation observation{.stall_cause = source_failure,
-                                  .route = {kNodes.at(camera_relay), kNodes[kFirstRelay]}};
+                                  .route = {kNodes.at(camera_relay), kNodes[kFirstRelay]},
+                                  .run_start_block = BlockId{1}};
     for (const std::size_t index : {kCamera, camera_relay, kFirstRelay}) {
       const ChainNode& node = *nodes.at(index);
       const std::string& setting = node.agent->get_files().node;
@@ -154,8 +155,12 @@ class TrialHealthTest : public testing::Test {
       if (setting == "no video" || (setting == "bursts" && !is_in_burst) ||
           (broken_indexes.contains(index) && node.release_serial != 0))
         observation.stall_cause = cause;
+      // As behind a rate of 0.06 Mbit/s: each keyframe keeps the camera live until the next one.
+      if (setting == "only keyframes")
+        observation.run_start_block = BlockId{1, static_cast<std::uint32_t>(now.time_since_epoch() / 1s)};
       if (setting == "only substream") observation.reduced_quality_cause = cause;
     }
+    if (source_failure == GapCause::kSourceLate) observation.stall_cause = source_failure;
     if (!is_reachable(kCamera)) observation.stall_cause = GapCause::kNoRoute;
     return observation;
   }
@@ -243,7 +248,7 @@ TEST_F(TrialHealthTest, ConfirmsAHarmlessSettingAndRelease) {
 
 TEST_F(TrialHealthTest, RevertsASettingThatStopsInterruptsOrReducesVideo) {
   for (const std::size_t index : {kFirstRelay, kCamera}) {
-    for (const char* setting : {"no video", "bursts", "only substream"}) {
+    for (const char* setting : {"no video", "bursts", "only keyframes", "only substream"}) {
       files = {};
       files.at(index).node = setting;
       publish_files();
@@ -426,6 +431,17 @@ TEST_F(TrialHealthTest, DoesNotBlameARelayForACamerasSource) {
   run_until_trial(kFirstRelay);
   source_failure = GapCause::kCameraSilent;
   EXPECT_THAT(finish_files(), IsEmpty());
+}
+
+TEST_F(TrialHealthTest, AShortFailureOfTheSourceDoesNotConfirmARelayThatStopsVideo) {
+  files[kFirstRelay].node = "no video";
+  publish_files();
+  run_until_trial(kFirstRelay);
+  run_for(settings.soak);
+  source_failure = GapCause::kSourceLate;
+  run_for(5s);
+  source_failure.reset();
+  EXPECT_THAT(finish_files(), ElementsAre(testing::StartsWith("relay:0 reverted: the video")));
 }
 
 TEST_F(TrialHealthTest, KeepsAnOutageThatTheOperatorAccepts) {

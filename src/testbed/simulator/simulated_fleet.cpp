@@ -62,6 +62,7 @@ NodeConfigText SimulatedFleet::make_files(NodeId id) const {
   NodeConfig config{.id = id, .mesh = make_mesh_config(scenario_, topology_, id)};
   config.mesh.mesh_key = keys_.mesh_keys.key;
   config.mesh.accepted_mesh_key = keys_.mesh_keys.accepted_key;
+  if (relay_rate_ && id.role == Role::kRelay) config.mesh.max_rate = relay_rate_;
   // The setting of apply_settings is one that needs a restart.
   if (settings_version_ > 0)
     config.mesh.max_rate = {config.mesh.max_rate.value_or(kHarmlessRateLimit).bits_per_second + settings_version_};
@@ -177,6 +178,7 @@ void SimulatedFleet::take_files_step(Cluster& cluster, const std::optional<Fleet
   if (operation == operations_.end() || (state_.bundle && !(progress && progress->files.is_settled()))) return;
   if (operation->event->action == Action::kApplySettings) {
     ++settings_version_;
+    relay_rate_ = operation->event->relay_rate;
   } else {
     advance_mesh_key_rotation(keys_.mesh_keys.key, next_mesh_key_, previous_mesh_key_, draw_bytes<Key>(random_));
     keys_.mesh_keys.accepted_key = next_mesh_key_ ? next_mesh_key_ : previous_mesh_key_;

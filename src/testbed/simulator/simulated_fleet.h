@@ -66,6 +66,7 @@ class SimulatedFleet {
   std::optional<Key> next_mesh_key_;
   std::optional<Key> previous_mesh_key_;
   int settings_version_ = 0;
+  std::optional<DataRate> relay_rate_;
   DesiredState state_;
   // The following are indexed like Topology::sites, without the gateways.
   std::vector<NodeConfigText> installed_files_;
