@@ -131,3 +131,41 @@ from a broken release, left a node behind in 5. A node now declines a release wh
 - A token that is revoked during `apply` must get 401 from both real gateways once nothing is pending.
 
 Seed 7302, rerun at f85ef33, met every target: 112.2 s for the longest operation, no unreached node, 20 reverted, 0.991 viewable, and no violation.
+
+## A proof has no lost block (478)
+
+The deployment test ran 48 times with a trace of the leader's samples, and failed once. For seven samples in a row, the picture's age alternated between 1.1 and 1.6 s: one picture arrived each second,
+and each kept the camera live until the next. The baseline was right, so the earlier guess of an empty one was wrong for this run.
+
+| option | verdict |
+| --- | --- |
+| Sample more often | Pictures at intervals under 1 s leave no stall to find |
+| Count the blocks that arrive | The leader gets another gateway's pictures only every 0.25 to 20 s |
+| Use the camera's `congestion` status | It crosses the crippled relay |
+| A longer proof | It slows every wave, and a camera with only keyframes can be live for ever |
+| The camera's gateway reports the first block of its present gapless run, and a proof starts again when that changes | Chosen. It uses `SourceState::last_block`, whose sequence was 0, so no format changes. |
+
+Two gaps without a stall or a proof between them count as missing video, or such a trial would neither pass nor fail. A camera's substream is still judged by its stalls alone.
+A relay whose camera's source keeps failing for 3 to 10 s, and which passes no video in between, stays on trial.
+
+`apply_settings` with `rate_mbit_s` reproduces it in 0.2 s. These are the runs without a revert, on a chain of two relays with 200 kbit/s of video, no substream, and the change at 20 phases:
+
+| loss; GOP | rate, Mbit/s | before | after |
+| --- | --- | --- | --- |
+| 20%; 1 s | 0.06 and 0.1 | 0 of 100 each | not run |
+| | 0.15 | 1 of 100 | 0 |
+| | 0.2 | 13 | 4 |
+| | 0.25 | 83 | 56 |
+| | 0.3 | 100 | 99 |
+| none; 1 s | 0.15 | 3 of 20 | 1 |
+| none; 0.5 s | 0.13 | 3 of 20 | 0 |
+| | 0.16 | 17 | 0 |
+| | 0.2 | 20 | 13 |
+| 20%; 1 s, with 800 kbit/s | 0.6 and 0.7 | 1 and 1 of 20 | 0 and **4** |
+| 20%; 2 s, on 12 hops | 60, which is harmless | 195 of 200 | 197 |
+
+The deployment test then passed 72 of 72 runs, at a load average above 100. Rates near the video's own remain [550](bugs/bug-550-marginal-rate-is-confirmed.md).
+The later column includes the fix of [504](bugs/bug-504-wiped-node-has-revoked-keys.md), which changes the radio's random draws.
+
+`fleet_update` with 320 relays and 60 cameras, on seeds 37, 7301 and 7302: the longest operation took 87, 81 and 88 s before, and 82, 82 and 88 s after. All six runs had no unreached node,
+4 reverted ones, 0.991 viewable, and no violation.

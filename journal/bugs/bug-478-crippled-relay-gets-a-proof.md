@@ -1,7 +1,9 @@
-# 478: a crippled relay can get a proof
+# 478: a crippled relay got a proof
 
-- **Found** by `test_a_rate_that_carries_calls_but_no_video_reverts`: `apply` confirmed a rate of 0.06 Mbit/s and exited with 0, once in 46 runs, at a load average of about 100.
-  That was before the [baseline covered a short stall](../trial-health.md#a-stall-just-before-the-order), which may have been the cause. The run was not traced, and 17 later ones did not repeat it.
-- **The other possible cause remains.** Behind that rate, the camera is live for about 1 s after each picture. Traces show stalls as short as 0.1 s, and 2.9 s without one.
-  The leader samples every 500 ms, and a proof takes 3 s.
-- **Open.** A proof could count the blocks that arrive, or the share of the soak without a stall.
+- **Found** by `test_a_rate_that_carries_calls_but_no_video_reverts`: `apply` confirmed a rate of 0.06 Mbit/s and exited with 0, once in 46 runs, and once in 48 more with a trace.
+- **Cause.** A proof was 3 s without a stall, but a camera is live for 1 s after each picture. In the traced run, one picture arrived each second for seven samples.
+  A second way, found in the code: a source that failed for 3 s counted as a relay's proof.
+- **Fix.** [A proof has no lost block](../trial-health.md#a-proof-has-no-lost-block-478), and a failed source confirms a relay only after 10 s.
+- **Tests.** `FleetTest.ARateThatKeepsACameraLiveWithSinglePicturesReverts`, the "only keyframes" case of `RevertsASettingThatStopsInterruptsOrReducesVideo`, and
+  `AShortFailureOfTheSourceDoesNotConfirmARelayThatStopsVideo`. Each fails without its fix.
+- **What remains** is [550](bug-550-marginal-rate-is-confirmed.md).

@@ -13,8 +13,8 @@ starts and kills an RTSP server. Each case ran once.
 | 502 | A wrong source that had reverted was confirmed when `apply` was repeated at once, because its order came before the restored video had a proof. `apply` exited with 1, and the camera stayed dark. A file source returned too quickly to show this. | Fixed. A first wave waits for 18 s after a revert. A slower source, or a new leader, can still miss the baseline. `RevertsASettingAgainThatIsRepeatedBeforeTheVideoHasReturned` |
 | [503](../bugs/bug-503-shed-camera-in-reserve-reverts.md) | A harmless change reverts on a camera in reserve mode whose main stream is shed. | Open |
 | [475](../bugs/bug-475-idle-relay-is-confirmed.md) | A rate of 0.06 Mbit/s was confirmed, with status 0, on the only relay of a camera in reserve mode. A viewer then had mostly `congestion`. | Open. The known issue now names this case. |
-| 504 | After `--new-gateway-keys`, a relay that lost its `management` directory started with its installed files, which have the stolen keys. The old gateway read its log, and its camera was dark for 32 to 40 s, until a ticket came unasked. | The manual now says so. A node cannot write `/etc/ridgeline`. |
-| 505 | `--new-gateway-keys` confirms a wrong source that comes in the same run, because no video arrives before the change. It exits with 1. | The manual now says so. A revert would restore the stolen keys. |
+| [504](../bugs/bug-504-wiped-node-has-revoked-keys.md) | After `--new-gateway-keys`, a relay that lost its `management` directory started with its installed files, which have the stolen keys. The old gateway read its log, and its camera was dark for 32 to 40 s, until a ticket came unasked. | Fixed later, unless no current neighbor is heard. |
+| [505](../bugs/bug-505-new-gateway-keys-confirm-a-wrong-setting.md) | `--new-gateway-keys` confirms a wrong source that comes in the same run, because no video arrives before the change. It exits with 1. | The manual now says so. A revert would restore the stolen keys. |
 
 `fleet_update` was not run after these fixes. Its good release starts at 160 s, and the recorded runs had reverted the broken one by 134 s, so the wait of 502 should end before it.
 

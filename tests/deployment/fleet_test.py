@@ -1,8 +1,10 @@
 """`ridgeline apply` and `ridgeline release` on the real programs, over 12 lossy links."""
 
+import json
 import os
 import random
 import re
+import time
 import unittest
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -71,6 +73,36 @@ class FleetTest(FleetTestCase):
         bodies = [random.Random(size).randbytes(size) for size in (1, 3000, 80_000)]
         with ThreadPoolExecutor() as pool:
             self.assertTrue(list(pool.map(echo_body, bodies)) == bodies)
+        fleet.stop_process("tunnel")
+
+    def test_a_setting_a_log_and_a_restart_reach_the_last_hop_and_calls_are_audited(self):
+        fleet = self.fleet
+        # Nothing listens on this port of the camera's own host.
+        fleet.sites["C4"] = ["camera", "R11", ""]
+        fleet.video_sources["C4"] = "rtsp://127.0.0.1/stream"
+        fleet.create_hosts()
+        fleet.sites["R11"][2] = "54.25"
+        fleet.apply_plan("--ssh", "C4")
+        fleet.end_bench_access()
+        slots_path = Path("data", fleet.nodes["R11"]["directory"], "management/files-slots")
+        self.assertIn(b"54.25", slots_path.read_bytes())
+
+        endpoints = ("--endpoints", "output/endpoints.json")
+        self.assertIn("last source error", fleet.run_operation("node", "log", "C4", *endpoints))
+        restart_time = time.monotonic()
+        fleet.run_operation("node", "restart", "R11", *endpoints)
+
+        def has_restarted():
+            status, body = fleet.send_request("/api/v1/nodes/R11/log", fleet.get_operator_token())
+            return status == 200 and json.loads(body)["uptime_s"] < time.monotonic() - restart_time
+
+        wait_until(has_restarted, "R11 has restarted")
+        fleet.wait_until_live("C1")
+
+        fleet.start_process("tunnel", BINARY_DIRECTORY / "ridgeline", "node", "tunnel", "C4", *endpoints)
+        for action in ("read_node_log", "restart_node", "use_tunnel"):
+            wait_until(lambda: any(action in path.read_text() for path in Path("data").glob("*/audit-*.jsonl")),
+                       f"{action} is audited")
         fleet.stop_process("tunnel")
 
     def test_a_relay_whose_only_link_moves_while_it_is_dark_follows(self):

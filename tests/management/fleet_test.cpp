@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -23,6 +24,39 @@ std::string make_operation(std::string_view action, double start_s, std::string_
 ScenarioRun run_fleet(const std::string& map, int duration_s, const std::string& events) {
   return ScenarioRun(map + kManagement + events,
                      {fmt::format("duration_s={}", duration_s), "video.bitrate_kbit_s=200"});
+}
+
+// Of five runs in which `apply` gives a camera's two relays this rate. Each of its blocks starts with a keyframe.
+int count_reverted_runs(double rate_mbit_s) {
+  constexpr const char* kShortChain = R"(
+      warmup_s = 8
+      duration_s = 45
+      topology = {layout = "chain", hop_count = 3, camera_count = 1, gateway_count = 1}
+      radio.loss = [0.0, 0.0]
+      video = {bitrate_kbit_s = 200, frame_rate = 15, gop_s = 0.5, substream_ratio = 0}
+      viewers.count = 0
+      management = {soak_s = 1, revert_timeout_s = 15}
+      )";
+  int run_count = 0;
+  for (int seed = 1; seed <= 5; ++seed) {
+    const TemporaryDirectory directory;
+    const std::string event =
+        make_operation("apply_settings", 1 + seed / 10.0, fmt::format("rate_mbit_s = {}", rate_mbit_s));
+    const auto report =
+        run_simulation(parse_scenario(kShortChain + event, "scenario.toml", {fmt::format("seed={}", seed)}),
+                       {directory.get_path(), 1});
+    run_count += report.at("management").at("reverted_node_count") > 0 ? 1 : 0;
+  }
+  return run_count;
+}
+
+TEST(FleetTest, ARateThatKeepsACameraLiveWithSinglePicturesReverts) {
+  EXPECT_EQ(count_reverted_runs(0.16), 5);
+  EXPECT_EQ(count_reverted_runs(2), 0);
+}
+
+TEST(FleetTest, ARateThatPassesVideoForAFewSecondsAtATimeReverts) {
+  EXPECT_KNOWN_BUG(550, count_reverted_runs(0.21) == 5);
 }
 
 TEST(FleetTest, ARotationLosesNoVideo) {
