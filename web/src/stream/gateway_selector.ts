@@ -49,6 +49,8 @@ const canReplace = (other: Link, link: Link): boolean =>
 export class GatewaySelector {
   /** Whether the line has recently been too slow for the video. */
   isLineSlow = false;
+  /** Whether input has recently been held up. That is enough to explain a silence, but extends no timeout. */
+  isLineDelayed = false;
   private readonly links: Link[];
   /** May have closed since it was chosen. */
   private lastActive: Connection | null = null;
@@ -141,6 +143,7 @@ export class GatewaySelector {
     this.maintainLinks(nowMs);
     const replacement = this.chooseReplacement(nowMs);
     if (!replacement) return false;
+    if (this.active) this.recordOwnClose(nowMs, this.active);
     // Closing the old connection ends its subscriptions and discards its backlog.
     this.active?.close();
     this.lastActive = replacement;
@@ -195,7 +198,9 @@ export class GatewaySelector {
       const isNeeded = usableCount < TARGET_LINK_COUNT || isActive || nowMs - link.useTimeMs < UNUSED_LINK_TIMEOUT_MS;
       if (link.connection?.isOpen) {
         const isExpired = this.isExpired(nowMs, link.connection);
-        if (this.detectBadPath(nowMs, link, isExpired) || isExpired || !isNeeded) link.connection.close();
+        const isReplaced = this.detectBadPath(nowMs, link, isExpired);
+        if (isExpired && !isReplaced && this.isInUse(nowMs, link)) this.recordOwnClose(nowMs, link.connection);
+        if (isReplaced || isExpired || !isNeeded) link.connection.close();
       }
       if (!link.connection?.isOpen && isNeeded && nowMs - link.dialTimeMs >= REDIAL_DELAY_MS) {
         link.dialTimeMs = nowMs;
@@ -213,11 +218,20 @@ export class GatewaySelector {
     }
   }
 
+  private isInUse(nowMs: number, link: Link): boolean {
+    return link.connection === this.active || nowMs - link.useTimeMs < RESPONSE_TIMEOUT_MS;
+  }
+
+  /** Attributes the end of `connection` to a delayed line, unless it had a slow line's timeout or a reported fault. */
+  private recordOwnClose(nowMs: number, connection: Connection): void {
+    const hasFault = connection.heartbeat?.isIsolated !== false || this.hasFailed(nowMs, connection);
+    if (this.isLineDelayed && !this.isLineSlow && !hasFault) this.slowFailureTimeMs = nowMs;
+  }
+
   /** Probes the alternatives to a link that is slow or silent. Returns true if one replaces it. */
   private detectBadPath(nowMs: number, link: Link, isExpired: boolean): boolean {
     const { connection, path } = link;
-    const isInUse = connection === this.active || nowMs - link.useTimeMs < RESPONSE_TIMEOUT_MS;
-    if (!isInUse || !connection?.heartbeat || this.hasFailed(nowMs, connection)) return false;
+    if (!this.isInUse(nowMs, link) || !connection?.heartbeat || this.hasFailed(nowMs, connection)) return false;
     if (!path.isBad(nowMs, nowMs - connection.lastInputTimeMs)) return false;
     for (const other of this.links) {
       if (!canReplace(other, link) || !other.connection?.isResponsive(nowMs) || other.path.isSlow(nowMs)) continue;

@@ -106,7 +106,8 @@ export class ViewerClient implements ConnectionListener {
   get state(): "connected" | "slow" | "disconnected" {
     const nowMs = this.transport.getNowMs();
     if (this.selector.getSilenceMs(nowMs) < NO_GATEWAY_TIMEOUT_MS) return "connected";
-    return this.selector.active || this.selector.isLineSlow ? "slow" : "disconnected";
+    const isSlow = this.selector.isLineSlow || this.selector.getFailureCause(nowMs) === "slow_connection";
+    return this.selector.active || isSlow ? "slow" : "disconnected";
   }
 
   /** Replaces any subscription to `camera`. */
@@ -169,7 +170,9 @@ export class ViewerClient implements ConnectionListener {
       const isLoading = connection?.isOpen && connection.isBlockInTransit && !connection.isResponsive(nowMs);
       if (isLoading && !this.selector.isReported(nowMs, connection, "unreachable")) this.slowConnectionTimeMs = nowMs;
     }
+    if (this.nextTickTimeMs > -Infinity && nowMs - this.nextTickTimeMs >= RESPONSE_TIMEOUT_MS) this.delayTimeMs = nowMs;
     this.selector.isLineSlow = nowMs - this.slowConnectionTimeMs < SLOW_CONNECTION_MEMORY_MS;
+    this.selector.isLineDelayed = this.selector.isLineSlow || nowMs - this.delayTimeMs < SLOW_CONNECTION_MEMORY_MS;
     if (this.selector.poll(nowMs)) {
       for (const [request, entry] of this.requests) {
         entry.blocks = [];
@@ -178,7 +181,6 @@ export class ViewerClient implements ConnectionListener {
     }
     for (const subscription of this.subscriptions.values()) this.routeSubscription(nowMs, subscription);
     if (nowMs < this.nextTickTimeMs) return;
-    if (this.nextTickTimeMs > -Infinity && nowMs - this.nextTickTimeMs >= RESPONSE_TIMEOUT_MS) this.delayTimeMs = nowMs;
     this.nextTickTimeMs = nowMs + TICK_INTERVAL_MS;
     for (const subscription of [...this.subscriptions.values()]) this.reportStalls(nowMs, subscription);
   }
@@ -307,7 +309,7 @@ export class ViewerClient implements ConnectionListener {
     if (!options.isKeyframesOnly) {
       const isSilent = this.selector.getSilenceMs(nowMs, connection) >= NO_GATEWAY_TIMEOUT_MS;
       const isSlow = (open: Connection): boolean =>
-        this.selector.isLineSlow ||
+        this.selector.isLineDelayed ||
         nowMs - open.lastInputTimeMs < open.expectedSilenceMs ||
         this.selector.isReported(nowMs, open, "reachable");
       const hasFailed = !connection?.isOpen || (isSilent && !isSlow(connection));
@@ -318,9 +320,7 @@ export class ViewerClient implements ConnectionListener {
     }
     // A gateway sends no notice if only the substream stops, so that has the commonest cause unless input is delayed.
     const isDelayed =
-      this.selector.isLineSlow ||
-      nowMs - this.delayTimeMs < SLOW_CONNECTION_MEMORY_MS ||
-      this.selector.getSilenceMs(nowMs, connection) >= RESPONSE_TIMEOUT_MS;
+      this.selector.isLineDelayed || this.selector.getSilenceMs(nowMs, connection) >= RESPONSE_TIMEOUT_MS;
     if (options.hasSubstream) cursors.substream.poll(nowMs, isDelayed ? "slow_connection" : "radio_loss");
     this.reportEvents(subscription);
   }

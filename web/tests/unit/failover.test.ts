@@ -244,6 +244,53 @@ it("waits for a second keyframe as long as the first one took", () => {
   assert.deepEqual([...causes, socket.isClosed], ["slow_connection", false]);
 });
 
+/** Blocks of 8 kB hold up the heartbeats for 500 ms each. Returns the causes that the subscription reports. */
+function startDelayedStream(stream: "main" | "substream") {
+  const network = new FakeNetwork();
+  const causes = new Set<string>();
+  const options = { ...NO_OPTIONS, hasMainStream: stream === "main", hasSubstream: stream === "substream" };
+  network.client.subscribe(7, options, (event) => {
+    if ("cause" in event && event.first > 0n) causes.add(event.cause);
+  });
+  network.runUntil(200);
+  network.socket.sendBlock(0, { stream });
+  for (const gateway of network.gateways) gateway.isUp = false;
+  for (const index of [1, 2]) {
+    network.runUntil(network.nowMs + 500);
+    network.socket.sendBlock(index, { stream, paddingBytes: 8000 });
+  }
+  return { network, causes, first: network.gateways[0]!, second: network.gateways[1]! };
+}
+
+it("attributes a silence to a line on which small blocks have held up the heartbeats", () => {
+  for (const stream of ["main", "substream"] as const) {
+    // The longer silence ends the connections.
+    for (const silenceMs of [2000, 4000]) {
+      const { network, causes, first, second } = startDelayedStream(stream);
+      const states = new Set<string>();
+      network.runUntil(network.nowMs + silenceMs, () => states.add(network.client.state));
+      first.isUp = second.isUp = true;
+      network.runUntil(network.nowMs + 100);
+      network.socket.sendBlock(network.nowMs / BLOCK_MS - 1.5, { stream, gapCause: 4 });
+      assert.deepEqual([...causes, ...states], ["slow_connection", "connected", "slow"], `${stream}, ${silenceMs} ms`);
+    }
+  }
+});
+
+it("still reports a failover on such a line", () => {
+  const failures = {
+    closed: ({ first }) => first.socket.onclose!(),
+    reported: ({ second }) => Object.assign(second, { isUp: true, unreachable: [0] }),
+    lasting: ({ network }) => network.runUntil(network.nowMs + 6100),
+  } satisfies Record<string, (stream: ReturnType<typeof startDelayedStream>) => unknown>;
+  for (const [name, injectFailure] of Object.entries(failures)) {
+    const stream = startDelayedStream("main");
+    injectFailure(stream);
+    stream.network.runUntil(stream.network.nowMs + 1800);
+    assert.equal([...stream.causes].at(-1), "gateway_failover", name);
+  }
+});
+
 it("repeats an archive request at the next gateway", () => {
   const { network, first } = startStream();
   const pageSizes: number[] = [];
