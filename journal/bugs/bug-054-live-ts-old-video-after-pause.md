@@ -13,4 +13,7 @@ can exclude that. This bound did not hold at first: see bug 155.
 
 **Cost.** More system calls for frames over 16 kB, not measured. A player may have to reconnect after a gateway's pause.
 
+**Why the rest cannot be fixed.** The check and the write would have to be atomic, and a TCP socket has no deadline for sending. Smaller slices only shorten the late video, and
+the client's own buffers can delay it as much. MPEG-TS players take no deadline from the stream, so only a client that judges the age itself can exclude it.
+
 The reset no longer depends on who caused the delay; see bug 204.

@@ -9,7 +9,7 @@
 - **Wrong guess.** Following the camera to its gateway sets no cause.
 - **Fix.** Any block that holds up the heartbeats shows a delayed line for 10 s. A silence is then attributed to the line, as is a connection that the client ends, unless a gateway reports a fault.
   No timeout changes.
-- **Measured.** SOAK
+- **Measured.** With the same stalls, 3 of 109 sessions named a failover. In each, the line had stalled within a second of the subscription, before any block was delayed.
 - **Test.** "attributes a silence to a line on which small blocks have held up the heartbeats" in `web/tests/unit/failover.test.ts` failed without the fix.
 - **Cost.** If all gateways fall silent within 10 s of such a block, the console says "Slow connection" for up to 6 s instead of 1.5 s before it names the failover.
 - **What remains is no fault of the console.** With a random node paused for up to 0.7 s every 3 s, 25 of 97 sessions named a failover. In the traces that were read, a gateway had been paused, its peer reported that, and the

@@ -19,6 +19,8 @@ constexpr Duration kMaxFeedbackWait = 10s;
 constexpr Duration kMinDriftingOutage = 5000 * TimeRefiner::kMaxUncertainty;
 // For a gateway that can save but gives no ArchiveAnswer. A repeat in the archive is better than a loss.
 constexpr Duration kVerificationTimeout = 120s;
+// Saving a live block takes about 1 s. A source that is silent, or whose video is shed, must not stop the backfill.
+constexpr Duration kFirstSaveTimeout = 3s;
 // A longer time between two boots is taken for a wall clock that has been set.
 constexpr Duration kMaxDowntime = 30 * 24h;
 
@@ -62,6 +64,9 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
   if (time) update_dates(now, gateway, feedback, *time, is_refined, is_final);
   if (is_grant_accepted) adopt_epoch(get_epoch() == 0 ? choose_first_epoch(now, feedback) : feedback.granted_epoch);
   if (is_final && !std::exchange(has_final_time_, true)) {
+    grant_time_ = now;
+    // No block is written sooner, so no copy of the disk can have pending blocks without their grant.
+    is_backfill_started_ = now - context_.boot_time < kSaveTimeout && spool_.get_first_sequence() == 0;
     spool_.require_verification();
     spool_.assign_epoch(get_epoch(), utc_anchor_.convert(now) - get_provisional_time(now));
   } else if (is_grant_accepted && is_final) {
@@ -75,7 +80,10 @@ void FootageStore::handle_feedback(MonotonicTime now, GatewayId gateway, const F
     verification_deadline_ = now + kVerificationTimeout;
     uplink_.gateway_client.request_status();
   }
-  for (const SavedRange& range : feedback.saved_ranges) backfill_.handle_saved(now, range);
+  for (const SavedRange& range : feedback.saved_ranges) {
+    is_backfill_started_ = is_backfill_started_ || (has_final_time_ && range.first.epoch == get_epoch());
+    backfill_.handle_saved(now, range);
+  }
 }
 
 bool FootageStore::needs_precise_time(MonotonicTime now, const FeedbackMessage& feedback) const {
@@ -217,7 +225,10 @@ MonotonicTime FootageStore::poll(MonotonicTime now) {
   MonotonicTime deadline = clock_recorder_.poll(now);
   if (!are_dates_provisional(now)) {
     verify_pending_blocks(now);
-    deadline = std::min(deadline, backfill_.poll(now));
+    // After a restore of the disk, pending blocks get the same numbers again only if the archive has their epoch.
+    const MonotonicTime timeout_time = std::max(grant_time_, outage_time_) + kFirstSaveTimeout;
+    is_backfill_started_ = is_backfill_started_ || now >= timeout_time;
+    deadline = std::min(deadline, is_backfill_started_ ? backfill_.poll(now) : timeout_time);
   }
   return std::min(deadline, spool_.get_deadline());
 }

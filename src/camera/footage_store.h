@@ -90,6 +90,10 @@ class FootageStore {
   // A gateway has stated a time that is confirmed, or the best that it knows while it reaches the archive, and has
   // accepted the epoch.
   bool has_final_time_ = false;
+  // When has_final_time_ was set.
+  MonotonicTime grant_time_ = kDistantPast;
+  // The archive has saved a block of this boot's epoch, or the wait for that is needless or has timed out.
+  bool is_backfill_started_ = false;
   // has_final_time_ when label_header() last gave a block of the main stream an epoch.
   bool is_open_block_final_ = false;
   // Of the last feedback whose time utc_anchor_ has used, and end_sequence_ then.

@@ -5,6 +5,7 @@
 
 #include "core/key.h"
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 #include "testbed/analysis/history.h"
 
 namespace {
@@ -99,6 +100,38 @@ TEST(Reboots, OnAnOldDiskDoNotArchiveItsPendingBlocksAgain) {
   EXPECT_GE(ScenarioRun(text, {"duration_s=42", "drain_s=45"}).get_figure("/saved_ratio"), 35.0 / 41);
   // Counters cover only the measured interval.
   EXPECT_EQ(ScenarioRun(text, {"duration_s=75"}).get_figure("/node_counters/spool_discarded_blocks_total"), 0);
+}
+
+// The route returns at 10 s, and the disk is restored at `restore_s` to a time before the boot's first epoch.
+std::string make_restore_after_grant(double restore_s) {
+  return R"(
+      duration_s = 15
+      warmup_s = 5
+      drain_s = 20
+      topology = {layout = "chain", hop_count = 3, camera_count = 1, gateway_count = 1}
+      video.bitrate_kbit_s = 400
+      viewers = {count = 1, cameras_per_viewer = 1}
+      )" +
+         make_event("isolate", "camera:0", 0, "duration_s = 10") +
+         make_event("kill", "camera:0", 0, "duration_s = 0.1") +
+         make_event("rollback", "camera:0", restore_s, "duration_s = 0.5\nsnapshot_at_s = 8");
+}
+
+TEST(Reboots, OnADiskThatIsRestoredJustAfterTheGrantNumberEachPendingBlockOnce) {
+  for (int step = 0; step < 20; ++step) {
+    SCOPED_TRACE(step);
+    EXPECT_GE(ScenarioRun(make_restore_after_grant(10.2 + step * 0.05)).get_figure("/saved_ratio"), 0.5);
+  }
+}
+
+// No live block brings the epoch into the archive before the backfill starts.
+TEST(Reboots, OnSuchADiskNumberAPendingBlockTwiceIfTheSourceIsSilent) {
+  const TemporaryDirectory directory;
+  const std::string text =
+      make_restore_after_grant(14) + make_event("slow_source", "camera:0", 9, "speed = 0\nduration_s = 5");
+  const auto report = run_simulation(parse_scenario(text), {directory.get_path(), 1});
+  ASSERT_GE(report.at("saved_ratio").get<double>(), 0.5);
+  EXPECT_KNOWN_BUG(395, report.at("violations").at("duplicate") == 0);
 }
 
 TEST(Reboots, TakeTheirEpochFromTheGatewayThatReachesTheArchive) {
