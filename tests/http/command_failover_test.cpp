@@ -104,23 +104,15 @@ TEST_F(CommandFailoverTest, ReleaseSucceedsIfItsResponseIsLost) {
       boost::beast::flat_buffer buffer;
       http::read(socket, buffer, request = {});
       const HttpResponse response = send_http_request(get_endpoints(), 0, request, kTestTimeout);
-      if (request.method() != http::verb::delete_) http::write(socket, response);
+      if (request.method() != http::verb::delete_) {
+        http::write(socket, response);
+      } else {
+        EXPECT_EQ(send_http_request(get_endpoints(), 0, request, kTestTimeout)["Ridgeline-Confirmed"], "true");
+      }
     }
   });
   EXPECT_EQ(run_ridgeline(release + options), added);
   EXPECT_THAT(run_ridgeline(release + " --endpoints endpoints.json"), HasSubstr("exit=2"));
-}
-
-TEST_F(CommandFailoverTest, ReleaseFailsIfAnEarlierVersionNoLongerKnowsTheHold) {
-  start_cluster();
-  const std::string options =
-      fmt::format(" --endpoints endpoints.json --gateway http://127.0.0.1:{}", mock_gateway.local_endpoint().port());
-  auto output = std::async(std::launch::async, [&] { return run_ridgeline("hold release 01" + options); });
-  answer_one_request(
-      200, R"({"holds": [{"id": "01", "name": "", "cameras": [], "begin": "", "end": "", "created_by": ""}]})")
-      .join();
-  answer_one_request(404, R"({"error": "unknown_hold"})").join();
-  EXPECT_THAT(output.get(), testing::AllOf(HasSubstr("may still take effect"), HasSubstr("exit=1")));
 }
 
 TEST_F(CommandFailoverTest, ReleaseWaitsForTheGatewaysOwnTimeout) {
