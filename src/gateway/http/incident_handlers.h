@@ -1,6 +1,9 @@
 // The operations on detections, incidents, masks and links, and what they share.
 #pragma once
 
+#include <algorithm>
+#include <functional>
+
 #include "gateway/http/handlers.h"
 
 namespace ridgeline {
@@ -15,6 +18,20 @@ std::uint64_t make_record_id(const Exchange& exchange, const Json& body);
 UtcTime get_end_time(const Exchange& exchange, const Json& body, double default_duration_h, double max_duration_h);
 // Responds with a picture from the server's cache.
 Task<> send_cached_picture(Exchange& exchange, PictureQuery query, std::string cache_control);
+
+// Responds with the table's records that are still valid, newest first, as the array `key`.
+template <typename Record, typename Describe>
+Task<> send_valid_records(Exchange& exchange, const char* key, Describe describe) {
+  co_await exchange.server.wait_for_table();
+  const auto format_body = [&server = exchange.server, key, describe] {
+    std::vector<Record> records = server.table.use_index(std::mem_fn(&IncidentIndex::list_records<Record>));
+    std::erase_if(records, [now = server.get_utc()](const Record& record) { return !record.is_valid(now); });
+    std::ranges::sort(records, std::greater{}, &Record::creation_time);
+    return format_json({{key, convert_range(records, describe)}});
+  };
+  const std::string body = co_await call_on(exchange.server.workers.choose_executor(), format_body);
+  co_await exchange.connection.send_response(http::status::ok, kJsonType, body);
+}
 
 Task<> handle_add_detection(Exchange& exchange);
 Task<> handle_list_detectors(Exchange& exchange);

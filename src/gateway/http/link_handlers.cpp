@@ -128,15 +128,8 @@ Json describe_notes(const Incident& incident) {
 }  // namespace
 
 Task<> handle_list_links(Exchange& exchange) {
-  co_await exchange.server.wait_for_table();
-  const auto format_body = [&server = exchange.server] {
-    std::vector<ShareLink> links = server.table.use_index(std::mem_fn(&IncidentIndex::list_records<ShareLink>));
-    std::erase_if(links, [now = server.get_utc()](const ShareLink& link) { return !link.is_valid(now); });
-    std::ranges::sort(links, std::greater{}, &ShareLink::creation_time);
-    return format_json({{"links", convert_range(links, std::bind_front(describe_link_with_token, std::cref(server)))}});
-  };
-  const std::string body = co_await call_on(exchange.server.workers.choose_executor(), format_body);
-  co_await exchange.connection.send_response(http::status::ok, kJsonType, body);
+  return send_valid_records<ShareLink>(exchange, "links",
+                                       std::bind_front(describe_link_with_token, std::cref(exchange.server)));
 }
 
 Task<> handle_add_link(Exchange& exchange) {

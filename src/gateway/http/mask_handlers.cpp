@@ -45,17 +45,7 @@ Task<> save_mask(Exchange& exchange, std::string_view action, Mask mask) {
 
 }  // namespace
 
-Task<> handle_list_masks(Exchange& exchange) {
-  co_await exchange.server.wait_for_table();
-  const auto format_body = [&server = exchange.server] {
-    std::vector<Mask> masks = server.table.use_index(std::mem_fn(&IncidentIndex::list_records<Mask>));
-    std::erase_if(masks, [now = server.get_utc()](const Mask& mask) { return !mask.is_valid(now); });
-    std::ranges::sort(masks, std::greater{}, &Mask::creation_time);
-    return format_json({{"masks", convert_range(masks, describe_mask)}});
-  };
-  const std::string body = co_await call_on(exchange.server.workers.choose_executor(), format_body);
-  co_await exchange.connection.send_response(http::status::ok, kJsonType, body);
-}
+Task<> handle_list_masks(Exchange& exchange) { return send_valid_records<Mask>(exchange, "masks", describe_mask); }
 
 Task<> handle_add_mask(Exchange& exchange) {
   const Json body = parse_json_body(exchange.connection.get_request());
