@@ -125,6 +125,9 @@ The changes were measured only together, except these:
 | Moving cameras before the lag reaches 500 ms | 0.940 viewable against 0.931 on those twelve seeds. Not worth the risk of needless moves. |
 | Moving cameras only for a lag of saving | The campaign's new shortages froze pictures for 7 and 9 s in 2 of 40 seeds: the link carried the archive's copy, but no second one for viewers. That now moves cameras too, and all 40 pass. |
 
+`uneven_uplinks` was 0.963 viewable, and 0.90 live for the worst 1%, on seed 625935 in an earlier table. On 7203472 that seed is fully viewable and live, and so are
+its own seed and 41001 to 41003 on dbbdc89. Which change cured it was not traced. [Bug 470](bugs/bug-470-shortage-without-viewer-gateways.md) has the later changes to how many cameras leave.
+
 ## What stands in the way
 
 - `gateway_failure` froze for 667 ms on its own seed, and for 1,000.015 ms on seed 103, against a target of 1,000. Nothing here addressed that.

@@ -21,6 +21,8 @@ constexpr double kReturnShare = 0.8;
 // A camera that still sends after this long has no other gateway.
 constexpr Duration kLeaveDuration = 2500ms;
 constexpr Duration kSettlingDuration = 2 * kLeaveDuration;
+// Most cameras have left by then. The watchable rate counts every byte on the link, so their leaving does not hide it.
+constexpr Duration kCorrectionInterval = 1s;
 // It learns of its readmission with its next status, and returns at a random time.
 constexpr Duration kReturnDuration = 20s;
 constexpr double kProbeGrowthPerS = 0.03;
@@ -55,7 +57,8 @@ void CameraOffload::poll(MonotonicTime now, std::uint64_t saved_bytes, bool is_l
   if (!is_saturated) probe_capacity(now, elapsed_s);
   if (!capacity_ && !watchable_rate_) return;
   const double demand = compute_demand(now);
-  if (watchable_rate_ && demand > *watchable_rate_ && can_move_cameras && now >= get_relief_end_time()) {
+  if (watchable_rate_ && demand > kMaxLiveShare * *watchable_rate_ && can_move_cameras &&
+      now - turn_away_time_ >= kCorrectionInterval) {
     if (!capacity_ || !moves_cameras_)
       log_warning_(
           fmt::format("the wired link saves and shows {:.1f} of {:.1f} Mbit/s: moving cameras to other gateways",

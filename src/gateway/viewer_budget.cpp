@@ -18,6 +18,7 @@ constexpr double kUsedShare = 0.97;
 constexpr double kMinCapacityShare = 0.7;
 constexpr double kMaxLiveShare = 0.6;
 constexpr double kMeanWeight = 0.2;
+constexpr int kMinMeanIntervalCount = 3;
 // Of the live video's rate: what copies that queue must get at least, and what is reserved for them.
 constexpr double kMinProgressFactor = 1.05;
 constexpr double kDrainFactor = 1.2;
@@ -44,6 +45,11 @@ void ViewerBudget::refill_tokens(MonotonicTime now) {
 }
 
 bool ViewerBudget::is_making_room() const { return capacity_ && episode_.interval_count <= kMaxTrialIntervalCount; }
+
+double ViewerBudget::get_mean_link_rate() const {
+  return delayed_interval_count_ >= kMinMeanIntervalCount ? delayed_rate_sum_ / delayed_interval_count_
+                                                          : std::max(get_link_rate(), mean_total_rate_);
+}
 
 std::optional<DataRate> ViewerBudget::get_archive_limit(MonotonicTime now) const {
   const double backlog_share = are_subscribers_delayed_ ? kMinBacklogShare : kBacklogFactor - 1;
@@ -79,6 +85,8 @@ void ViewerBudget::poll(MonotonicTime now, const Sample& sample) {
   mean_total_rate_ += kMeanWeight * (link_rate_ - mean_total_rate_);
   const bool is_delayed = std::exchange(min_delay_, Duration::max()) > kTargetDelay;
   are_subscribers_delayed_ = sample.subscriber_queue_delay > kMaxSubscriberDelay;
+  delayed_rate_sum_ = are_subscribers_delayed_ ? delayed_rate_sum_ + link_rate_ : 0;
+  delayed_interval_count_ = are_subscribers_delayed_ ? delayed_interval_count_ + 1 : 0;
   // A limit on the subscribers delays them too.
   const bool has_backlog = !capacity_ && (is_delayed || now < archive_limit_end_time_) &&
                            archive_rate > kMinProgressFactor * mean_live_rate_;

@@ -45,8 +45,9 @@ class ViewerBudget {
   [[nodiscard]] bool is_limiting() const { return capacity_.has_value(); }
   // What the link has carried in the last interval, or would without the limit, in bytes per second.
   [[nodiscard]] double get_link_rate() const { return std::max(link_rate_, capacity_.value_or(0)); }
-  // The same, or the mean of about a second if that is higher.
-  [[nodiscard]] double get_mean_link_rate() const { return std::max(get_link_rate(), mean_total_rate_); }
+  // The mean since the subscribers' delay began, so that it omits the rate before a sudden shortage. While that time is
+  // too short to average the acks, get_link_rate() or the mean of about a second, whichever is higher.
+  [[nodiscard]] double get_mean_link_rate() const;
   // For the copies that go to the archive directly, while they delay subscribers.
   [[nodiscard]] std::optional<DataRate> get_archive_limit(MonotonicTime now) const;
   // Whether that limit leaves a backlog enough of the link to cause a queue.
@@ -82,6 +83,9 @@ class ViewerBudget {
   double link_rate_ = 0;
   std::uint64_t limit_count_ = 0;
   bool are_subscribers_delayed_ = false;
+  // Of `link_rate_`, over the consecutive intervals in which they were.
+  double delayed_rate_sum_ = 0;
+  int delayed_interval_count_ = 0;
   double token_bytes_ = 0;
   MonotonicTime refill_time_ = kDistantPast;
   MonotonicTime interval_start_time_ = kDistantPast;

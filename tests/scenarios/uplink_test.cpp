@@ -42,6 +42,12 @@ TEST(NarrowUplinks, BacklogOfAWiredOutageDoesNotFreezeLiveVideo) {
   }
 }
 
+// These froze pictures for 8 and 5 s.
+TEST(NarrowUplinks, SuddenShortageWithoutViewerGatewaysKeepsEveryPromise) {
+  for (const std::uint64_t seed : {50210, 12000439})
+    const ScenarioRun run(generate_shortage_scenario(seed), {"drain_s=10"});
+}
+
 // All 24 cameras are nearest to gateway 0, whose link falls to two thirds of their 12 Mbit/s.
 TEST(NarrowUplinks, SuddenShortageBehindViewerGatewaysMovesOnlySomeCameras) {
   const ScenarioRun run(kSmallValley + make_event("throttle_wired", "gateway:0", 2, "rate_mbit_s = 8.5"),
