@@ -138,3 +138,66 @@ All targets are missed: 100 and 230 ms, 14 cores, and 0.999 on 20 cores.
 - **On 20 cores,** the worst runs lost 740 to 2,431 blocks after decoding, which the fifth of the valley, with one gateway, does not show. That was not traced.
   A gateway may take a save lag from the CPU for a slow uplink, as [on real machines](real-machines.md). In most runs, cameras also sent 10 to 18% more than
   their video; in a smaller run that was substreams and backfill. Both should be fixed before any more tuning.
+
+## A pause is no backlog
+
+### Problem
+
+On 20 cores the valley was [0.72 to 0.80 viewable, against 0.83 to 0.98 for 0.8.0](wakeups.md#against-080-on-a-host-with-nothing-else), and `state` lost the
+cameras of [hosts with steal time](real-machines.md#the-state-second-series). One cause was suspected. A trace of the allocation's inputs showed two.
+
+1. **A full host.** A fifth of the valley in `up`, on 5 cores of a busy host, had a CPU delay of 40 to 85 ms and a price of 20 to 110 ms. Cameras reported 12 times that price
+   as a queue, so the gateway granted a shortage of 2.4, which sheds all unwatched video, and took 10 s to release it. That run was 0.83 viewable. The next, with no
+   shedding for CPU waits, was 0.97, with the same latency and a price of up to 38 ms at p90.
+2. **Steal time.** The CPU delay was 170 to 220 ms and the price 3 ms. Cameras shed on the CPU delay alone, and it hardly fell when they had shed 60%. Without shedding,
+   half of the video was still lost: a CPU delay turns off ack copies and early resends, and lengthens bursts, so frames took over 1 s.
+
+The waits of successive polls tell a pause from a backlog. Under steal time they read 1, 1, 78, 1, 1, 99, 1 ms, and in a saturated relay 1, 4, 17, 34, 70, 134, 33 ms.
+
+### Design
+
+- A wait counts up to 8 times the previous poll's, or up to 16 ms. This replaces the rule that a lone wait counts up to 100 ms.
+- A camera reports at most 5 times its route's price, and sheds by itself only for the part of the CPU delay that the price confirms.
+- Backfill and redundancy yield to the whole CPU delay.
+
+The first trials used a factor of 4. An existing unit test requires an overload at a price of 100 ms, which needs more than 4.
+
+### Measurements
+
+`simulate` ran a sixteenth of the valley (125 relays, 25 cameras) for 24 s, with a fault on all relays for 18 s. Cells are viewable ratios on seeds 1, 2 and 3.
+
+| fault | before | after |
+| --- | --- | --- |
+| 50% steal time, in bursts of 10 to 100 ms | 0.26, 0.27, 0.25 | 0.88, 0.94, 0.94 |
+| 70%, in bursts of 5 to 50 ms | 0.64 | 0.98 |
+| 20 ms per wake-up | 0.63, 0.61, 0.62 | 0.82, 0.84, 0.86 |
+| 400 µs per frame | 0.76, 0.48, 0.63 | **0.72, 0.48**, 0.64 |
+| 600 µs | 0.36, 0.24, 0.25 | **0.31**, 0.27, 0.26 |
+| 1,000 µs | 0.11, 0.09, 0.11 | 0.11, 0.09, 0.13 |
+| Its live ratio for the worst camera | 0.60, 0.45, 0.51 | **0.48**, 0.55, 0.52 |
+
+Each change by itself, and what failed, on seed 1:
+
+| variant | 50% steal time | 20 ms per wake-up | 400 µs | 600 µs | 1,000 µs |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.26 | 0.63 | 0.76 | 0.36 | 0.11 |
+| No shedding for CPU waits | 0.48 | 0.81 | 0.70 | | 0.18, but 0.33 live for the worst camera |
+| Only the allocation's change, with a factor of 3 | 0.51 | 0.81 | 0.76 | 0.33 | 0.12 |
+| That, and links ignore the CPU delay | 0.96 | 0.90 | 0.66 | 0.16 | 0.09 |
+| That, and bursts ignore it instead | 0.59 | 0.91 | 0.68 | 0.31 | 0.13 |
+| Only the rule for pauses, with a growth of 1 | 0.95 | 0.71 | 0.42 | 0.25 | 0.13 |
+| With a growth of 5 | 0.94 | | 0.69 | 0.28 | |
+| With a growth of 8 | | | 0.79 | 0.34 | 0.11 |
+
+`slow_hosts` stalls no relay. Its frame p50 fell by 6 to 9 ms on each of four seeds. It was 0.987, 0.999, 1 and 1 viewable on seeds 36, 2, 11 and 12, against 0.991, 1, 1 and 1.
+
+Two further pairs in `up` ran while the host's load average was near 200, which starves the relays. The first trial's variant was **0.43 and 0.21** viewable, and the old code 0.45 and 0.54.
+The CPU time that the relays got varied from 1.4 to 1.8 cores, so these runs show no gain and do not rule out a loss.
+
+### What stands in the way
+
+- **Just beyond saturation, blocks are late and little is shed** (bug 525). At 400 µs per frame the median frame takes 0.9 s, while the CPU delay and the price are only 10 to 30 ms.
+  Shedding on confirmations that take over 1.05 s shed a fifth, and gave 0.48 and 0.62 on seeds 2 and 3, against 0.48 and 0.64. At 20 ms per wake-up it gave 0.48 and 0.49, against 0.84 and 0.86.
+  So a camera's own delay does not tell whether shedding helps.
+- **Under 50% steal time a frame still takes 0.7 s**, and 1.35 s at p99, with nothing shed. The worst camera is 0.63 to 0.83 viewable. The model stalls each relay independently, and real hosts were not rerun.
+- **A grant overshoots.** The gateway probably takes the rate that it receives during a transient for the capacity.

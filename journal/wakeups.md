@@ -121,3 +121,35 @@ The link layer is no smaller. It gained 15 constants and 3 flags.
 
 In another benchmark, on seed 9277, 3bc71d5 had 123; 256 ms and 17.2 cores. So deferred acks gain at most a few milliseconds and no CPU time: a full host turns saved wake-ups into smaller batches.
 On 20 cores, the loss is shedding: the allocation takes the wait for a CPU for a shortage of airtime, where 0.8.0 lets the delay grow.
+
+## What stands in the way of 14 cores
+
+`perf record -g` sampled the relays of a sixteenth of the valley in `up`, for one run on 4 cores of a busy host. The guest has no hardware counters.
+
+| part | share of the relays' CPU time |
+| --- | --- |
+| Kernel: sending, which on loopback includes the delivery | 22.5% |
+| Kernel: sleeping, waking and interrupts | 18.8% |
+| Kernel: receiving | 8.9% |
+| The first instructions after a system call; clocks | 4.4%; 2.8% |
+| The loop and the transport | 4.7% |
+| The test bed's emulator | 7.3% |
+| Link layer; forwarder and scheduler | 7.5%; 4.0% |
+| Router; libm | 3.9%; 1.4% |
+| Codec; hashes; copies; `malloc`; other | 3.2%; 2.2%; 3.5%; 2.7%; 2.0% |
+
+Only `memmove` and the return from `clock_nanosleep` exceed 2.3% as single functions. 14 cores need 19% less, which is all of the link layer, forwarder, router and codec together.
+**So only fewer datagrams and wake-ups can reach it.** Per forwarded frame, that run had 0.48 wake-ups, 0.26 acks, 0.09 probes, 0.04 ack copies and 0.25 resends.
+Under `strace`, which enlarges the batches, ten relays made 2.2 sends, 2.7 successful reads and 3.0 empty reads per sleep. At least two reads are empty, one on each socket.
+
+Callgrind counted the instructions of relays' polls and of all nodes' receptions, in 5 s of that map in `simulate`: 3,812 million without the emulator. Both changes leave its counters and latencies identical.
+
+| change | instructions saved |
+| --- | --- |
+| The router skips logarithms and exponentials whose result is unused | 15 million: 0.4% |
+| An ack's bitmap is read by its set bits | 12 million: 0.3% |
+
+Together that is about 0.2% of a relay's time (estimate). All of repricing is 6% of the instructions, and all draws 6%, so no scan of neighbors or prices is worth more.
+Not built: a free list of packets [gained 1 to 2% before](runtime.md), and skipping the second socket on a relay that awaits no ack would gain under 1% (estimate).
+
+The comparison with 0.8.0 includes new work of the test bed: the emulator now parses each frame to attribute its airtime, which adds 9% to those instructions.

@@ -1,4 +1,5 @@
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -35,6 +36,15 @@ TEST(LateWakeups, StealTimeCausesNoShedding) {
       {"event=[{at_s = 0, action = 'steal', target = 'all_relays', share = 0.5, burst_ms = [10, 100]}]"});
   EXPECT_EQ(run.get_figure("/shed_ratio"), 0);
   EXPECT_GE(run.get_figure("/viewable_ratio"), 0.85);
+}
+
+TEST(CpuSaturation, LosesLittleVideoBeyondWhatItSheds) {
+  const ScenarioRun run(
+      kSlowlyWakingRelays,
+      {"seed=2", "duration_s=8", "topology.camera_count=25",
+       "event=[{at_s = 0, action = 'slow_cpu', target = 'all_relays', wakeup_us = 500, frame_us = 400}]"});
+  ASSERT_GT(run.get_figure("/viewable_ratio"), 0);
+  EXPECT_KNOWN_BUG(525, run.get_figure("/viewable_ratio") + run.get_figure("/shed_ratio") >= 0.95);
 }
 
 }  // namespace
