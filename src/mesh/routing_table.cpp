@@ -33,13 +33,6 @@ std::uint32_t find_highest_sequence(GatewayId gateway, const NeighborList& neigh
   return sequence;
 }
 
-bool has_neighbor_without_route(const Route& route, const NeighborList& neighbors) {
-  return std::ranges::any_of(neighbors, [&](const auto& neighbor) {
-    const RouteAdvertisement* const advertised = neighbor->find_route(route.gateway);
-    return advertised && advertised->sequence == route.sequence && advertised->distance_m == kInfiniteDistance;
-  });
-}
-
 // The next even number.
 std::uint32_t advance_sequence(std::uint32_t sequence) { return std::max((sequence | 1) + 1, 2U); }
 
@@ -121,13 +114,6 @@ void RoutingTable::update_route(Route& route, const NeighborList& neighbors) con
   // A newer number is about to spread, unless only neighbors without a working link have it.
   const bool is_newest = !is_newer_sequence(newest.sequence, route.sequence);
   route.needs_sequence = is_newest && shortest_infeasible_m + kSignificantGainM < route.distance_m;
-  // A risen distance, as over a degraded link, may be infeasible for a child. One of 0.5.0 cannot request a number
-  // then.
-  if (is_newest && !route.needs_sequence && route.is_reachable() && route.distance_m > route.feasibility_distance_m &&
-      has_neighbor_without_route(route, neighbors)) {
-    route.needs_sequence = true;
-    route.request = {selected.neighbor, route.sequence};
-  }
 }
 
 void RoutingTable::add_nearer_gateways(const NeighborList& neighbors) {

@@ -57,26 +57,18 @@ TEST_F(RoutingTableTest, NewerSequenceNumberOverAFailedLinkSuppressesNoRequest) 
   EXPECT_TRUE(get_route().needs_sequence);
 }
 
-// A relay of 0.5.0 cannot send a request to a neighbor whose distance has risen by more than two link lengths.
-TEST_F(RoutingTableTest, RisenDistanceRequestsASequenceNumberForAChildWithoutARoute) {
+// Bug 157: the parent's own link has become degraded.
+TEST_F(RoutingTableTest, RequestsASequenceNumberFromAParentWhoseDistanceHasRisenByManyLinks) {
   advertise_route(0, {0, 2, 500});
-  advertise_route(1, {0, 2, 590});
-  advertise_route(2, {0, 2, kInfiniteDistance});
   EXPECT_FALSE(get_route().needs_sequence);
-  advertise_route(2, {0, 2, 700});
-  advertise_route(0, {0, 2, 800});
-  EXPECT_FALSE(get_route().needs_sequence);
-
-  advertise_route(2, {0, 2, kInfiniteDistance});
+  advertise_route(0, {0, 2, 500 + 10 * kLinkLengthM});
   ASSERT_TRUE(get_route().needs_sequence);
-  EXPECT_EQ(get_route().request.next_hop, neighbors[1]->id);
+  EXPECT_EQ(get_route().request.next_hop, neighbors[0]->id);
   EXPECT_EQ(get_route().request.stale_sequence, 2U);
 
-  advertise_route(1, {0, 4, 590});
+  advertise_route(0, {0, 4, 500 + 10 * kLinkLengthM});
   EXPECT_FALSE(get_route().needs_sequence);
-  // The child has not adopted number 4, so its route is no evidence against that number.
-  advertise_route(1, {0, 4, 595});
-  EXPECT_FALSE(get_route().needs_sequence);
+  EXPECT_EQ(get_route().distance_m, 500 + 11 * kLinkLengthM);
 }
 
 TEST_F(RoutingTableTest, ForwardedRequestAdoptsANewerNumberOnALongerRoute) {
