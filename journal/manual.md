@@ -15,6 +15,9 @@ the formats and invariants. Those sentences also went out of date first: a const
 Deleting the passages was the alternative. Some of them are the only prose account of a rule that spans several files, such as ingest's
 clock readings, so they were moved instead. The reference tables of the test bed and the configuration stay whole, since users have no other list of those keys.
 
+For 0.9.0, another 740 words went: facts that two pages stated, details that `openapi.yaml` or `--help` has, and timers that are beside their constants.
+The ARM nodes' figures under QEMU moved to [their entry](arm.md#sizing).
+
 ## What stands in the way
 
 No test compares the pages with the code, except `openapi.yaml`, and nothing enforces the word limit.

@@ -1,5 +1,10 @@
 // Conditions under which spooled footage must still reach the archive.
+#include <algorithm>
+#include <set>
+
 #include "scenarios/scenario_run.h"
+#include "support/json_lines.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -52,6 +57,25 @@ TEST(Backfill, ReturnsToItsFullRateAfterALongOverload) {
       {"topology.camera_count=3"});
   EXPECT_LT(run.get_figure("/viewable_ratio"), 0.4);
   EXPECT_EQ(run.get_figure("/saved_ratio"), 1);
+}
+
+// Each camera's floor sends the bytes of at least one block in this time.
+TEST(Backfill, SavesBlocksAtItsFloorInALastingOverload) {
+  const ScenarioRun run(make_chain(3, 180, 0),
+                        {"topology.camera_count=3", "radio.rate_mbit_s=4", "radio.loss=[0.05, 0.4]"});
+  ASSERT_LT(run.get_figure("/viewable_ratio"), 0.5);
+  ASSERT_GT(run.get_figure("/time_budget/airtime/groups/last_hop/shares/backfill"), 0.004);
+  std::set<std::pair<CameraId, std::uint64_t>> shed_blocks;
+  std::set<std::pair<CameraId, std::uint64_t>> saved_blocks;
+  for (const auto& file : std::filesystem::directory_iterator(run.get_directory() / "history")) {
+    for (const auto& event : read_json_lines(file.path())) {
+      if (event["event"] == "sent" && event["shed"] == true) shed_blocks.emplace(event["camera"], event["block"]);
+      if (event["event"] == "saved") saved_blocks.emplace(event["camera"], event["block"]);
+    }
+  }
+  ASSERT_GT(shed_blocks.size(), 100);
+  ASSERT_GT(saved_blocks.size(), 100);
+  EXPECT_KNOWN_BUG(560, std::ranges::any_of(shed_blocks, [&](auto block) { return saved_blocks.contains(block); }));
 }
 
 // After a 4 s overload the route carries all live video again, and has hardly any airtime to spare.
