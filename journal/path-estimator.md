@@ -49,9 +49,25 @@ proven faster is harmless even if its trigger was false.
 A probe's reply silences the standby on a slow line, which the console took for a failover. A flaky browser test showed that, and an older fault
 beside it: a second keyframe of over 8 s ended the connection. The timeout is now at least twice what the last large message took.
 
+## Why `UplinkMonitor` and `PeerMonitor` remain two
+
+Read side by side, they share no rule, and neither chooses between paths, which is what `PathMonitor` decides.
+
+| | `PeerMonitor` | `UplinkMonitor` |
+| --- | --- | --- |
+| Question | Has another node failed, or is this one cut off? | Is this gateway's link too narrow for its cameras? |
+| Input | The time since any message | The growth of the save latency, which includes two disks, and the peers' reports of theirs |
+| Time scale | 150 ms to 1 s | 1.5 s, with a hold-down of 30 s to 8 min |
+| A sudden step of delay | Is its evidence | Is subtracted, since an outage or a pause causes it |
+| Action | Retracts routes, and isolates the gateway | Turns cameras away, or asks `PeerMonitor` for isolation |
+
+What they have in common exists once: `PeerMonitor` alone detects pauses, lists the working peers and holds the isolation, and `UplinkMonitor` gets those as arguments. Their queue delays come from
+`PathEstimator`. The nearest overlap is that both time a peer's heartbeats. But one needs the time since their arrival, and the other their age, which a slow link raises while they keep arriving.
+`PathMonitor`'s proof, a probe of another path, does not apply to an uplink, which has no alternative. So "one estimator" holds for measuring queues and choosing paths, and not for these two decisions.
+
 ## What stands in the way
 
-- **`UplinkMonitor` still decides by itself** that a link saves under half, and `PeerMonitor` that a peer is silent. Cameras can now be
+- **`UplinkMonitor` still decides by itself** that a link saves under half. Cameras can now be
   [turned away](uplink.md) within a second or two, so isolation could become the case of all of them. Its tests script cameras that obey only isolation.
 - Tunnels around slow links remain, for viewers that reach one gateway. Deleting them would reopen bug 284.
 - A shaper with a burst above the probe's size passes it. That costs one needless move per backoff. No real shaper was tried.

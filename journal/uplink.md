@@ -126,7 +126,7 @@ The changes were measured only together, except these:
 | Moving cameras only for a lag of saving | The campaign's new shortages froze pictures for 7 and 9 s in 2 of 40 seeds: the link carried the archive's copy, but no second one for viewers. That now moves cameras too, and all 40 pass. |
 
 `uneven_uplinks` was 0.963 viewable, and 0.90 live for the worst 1%, on seed 625935 in an earlier table. On 7203472 that seed is fully viewable and live, and so are
-its own seed and 41001 to 41003 on dbbdc89. Which change cured it was not traced. [Bug 470](bugs/bug-470-shortage-without-viewer-gateways.md) has the later changes to how many cameras leave.
+its own seed and 41001 to 41003 on dbbdc89. So is 41004 with the fixes of bug 470. Which change cured it was not traced. [Bug 470](bugs/bug-470-shortage-without-viewer-gateways.md) has the later changes to how many cameras leave.
 
 ## What stands in the way
 
@@ -136,4 +136,5 @@ its own seed and 41001 to 41003 on dbbdc89. Which change cured it was not traced
 - The archive's copy goes through a viewer gateway even if that is far away and the archive is in the same room.
 - A viewer gateway keeps a distributor that is slow but not silent.
 - A new viewer's first GOP crosses the uplink again. A viewer gateway that subscribed to every camera would avoid that.
+- No test or measurement shows that the archive's chain crosses between two sites once; only the live video's tree has a test. No test runs the console against a viewer gateway.
 - These remedies have not run across real machines, whose links queue first in, first out.

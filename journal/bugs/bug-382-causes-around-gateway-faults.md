@@ -1,6 +1,6 @@
 # Bugs 382 to 384: wrong causes and a freeze around gateway faults
 
-Found by [the first audit of the new wired path](../reviews/review-growth-first-audit.md). 384 is open, and has no test yet.
+Found by [the first audit of the new wired path](../reviews/review-growth-first-audit.md). 384 is open; its expected failure is `NarrowUplinks.ViewerGatewayThatSlowsAfterFaults…`.
 
 - **382.** Behind a viewer gateway, `watch` reports the blocks that were lost with a radio gateway as `slow_connection`, not
   `gateway_failover`, in three runs of three. **Fixed.** A kill or a pause did not reproduce it in `simulate`; a wired cut of a camera's only gateway did.
@@ -12,6 +12,8 @@ Found by [the first audit of the new wired path](../reviews/review-growth-first-
 - **384.** This scenario showed no picture for 7 s on 19a1097. Each of its three faults is needed. It is now 6 s. The viewer gateway's 3 Mbit/s are
   less than its viewers' 3.6, and each one's minimum window of 128 KiB takes 1.5 s. Dropping every block that would be late behind a slow path's queue made it 6.5 s,
   and lost video in stalls that the deadline allows. Next: start a connection's window from the link's rate.
+  Remeasured with the fixes of bug 470: 6.5 s. The two shortages follow each other without a gap, so the freeze starts in the first, 1.9 s after the radio gateway's link slows,
+  and ends 0.6 s after the second. In the second, blocks are decoded within 0.45 s, and the viewer gateway skips them.
 
 ```toml
 seed=910068

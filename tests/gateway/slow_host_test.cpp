@@ -112,6 +112,8 @@ TEST_F(SlowHost, OverloadedViewerGatewayHandsOnWorkAndTakesItBackOnceItHasRoom) 
   cluster.run_for(20s);
   EXPECT_EQ(sum_metric("host_work_share"), kGatewayCount);
   expect_all_video(start_time);
+  for (const char* text : {"this gateway is slow", "takes its full share"})
+    EXPECT_THAT(cluster.log_lines, ::testing::Contains(::testing::HasSubstr(text)));
 }
 
 TEST_F(SlowHost, StallsOfAllHostsAtOnceMoveNothing) {

@@ -43,6 +43,8 @@ TEST_F(SlowUplink, CamerasLeaveAndRetryEverMoreRarelyUntilTheLinkHeals) {
   cluster.get_status(1).link_rate.reset();
   EXPECT_EQ(run_cameras(40s).size(), 1);
   EXPECT_FALSE(is_last_resort(1));
+  for (const char* text : {"avoid this gateway: its wired link carries under half", "no longer avoided"})
+    EXPECT_THAT(cluster.log_lines, ::testing::Contains(::testing::HasSubstr(text)));
 }
 
 TEST_F(SlowUplink, TheOnlyRunningGatewayIsNotIsolated) {

@@ -123,6 +123,7 @@ TEST(UplinkSharing, ViewersMoveToAPeerAndNoCameraDoes) {
   cluster.get_status(0).link_rate.reset();
   cluster.run_for(50s);
   EXPECT_EQ(get_metric(cluster.get_gateway(0), "uplink_offloaded_cameras"), 0);
+  EXPECT_THAT(cluster.log_lines, Contains(HasSubstr("all viewers have returned")));
 }
 
 TEST(UplinkSharing, LaterViewersMoveBeforeTheyFillAKnownLink) {
@@ -167,6 +168,7 @@ TEST(UplinkSharing, SlowLinkMovesOnlyTheCamerasThatItMustAndGetsThemBackOnceItHe
   cluster.get_status(0).link_rate.reset();
   EXPECT_EQ(run_cameras(70), kCameraCount);
   EXPECT_EQ(cluster.get_receiver(0).uplink_capacity, std::nullopt);
+  EXPECT_THAT(cluster.log_lines, Contains(HasSubstr("no longer limits cameras")));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 #include "testbed/simulator/campaign.h"
 
 namespace ridgeline {
@@ -46,6 +47,33 @@ TEST(NarrowUplinks, BacklogOfAWiredOutageDoesNotFreezeLiveVideo) {
 TEST(NarrowUplinks, SuddenShortageWithoutViewerGatewaysKeepsEveryPromise) {
   for (const std::uint64_t seed : {50210, 12000439})
     const ScenarioRun run(generate_shortage_scenario(seed), {"drain_s=10"});
+}
+
+TEST(NarrowUplinks, ViewerGatewayThatSlowsAfterFaultsOfBothRadioGatewaysFreezesPictures) {
+  const std::string text = R"(
+seed = 910068
+duration_s = 30
+warmup_s = 4
+video = {bitrate_kbit_s = 300, frame_rate = 10}
+viewers = {count = 2, cameras_per_viewer = 2}
+wired.delay_ms = 0
+archive = {disk_count = 2, segment_mib = 0.05}
+[topology]
+width_km = 8
+height_km = 2
+relay_count = 8
+camera_count = 4
+archive_count = 5
+viewer_gateway_count = 1
+gateway_positions_km = [[1, 1], [7, 1]]
+camera_hops = [1, 4]
+)" + make_event("kill", "gateway:1", 13.978, "duration_s = 4") +
+                           make_event("throttle_wired", "gateway:0", 14.021, "duration_s = 4\nrate_mbit_s = 1") +
+                           make_event("throttle_wired", "gateway:2", 17.814, "duration_s = 4\nrate_mbit_s = 3");
+  const TemporaryDirectory directory;
+  const auto report = run_simulation(parse_scenario(text, "scenario.toml", {}), {directory.get_path(), 1});
+  ASSERT_GT(report.at("viewable_ratio"), 0.7);
+  EXPECT_KNOWN_BUG(384, report.at("violations").at("slow_reroute") == 0);
 }
 
 // All 24 cameras are nearest to gateway 0, whose link falls to two thirds of their 12 Mbit/s.
