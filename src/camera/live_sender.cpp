@@ -129,6 +129,7 @@ void LiveSender::handle_feedback(MonotonicTime now, GatewayId gateway, const Fee
 void LiveSender::confirm_block(MonotonicTime now, GatewayId gateway, Entry& entry) {
   // Karn's rule: a repaired block gives no sample.
   if (entry.repair_time == kDistantPast) timer_.add_sample(now - entry.complete_time);
+  if (entry.complete_time != kNever) timer_.update_peak(now - entry.complete_time);
   report_final_count(entry);
   const BlockHeader& header = entry.header;
   if (header.is_keyframe || header.capture_time < picture_time_ + kMinHoleDuration) {

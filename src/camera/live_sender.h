@@ -46,6 +46,7 @@ class LiveSender {
   [[nodiscard]] Duration get_confirmation_wait(MonotonicTime now) const;
   // The recent delay of confirmations.
   [[nodiscard]] Duration get_confirmation_delay() const { return timer_.get_mean_delay(); }
+  [[nodiscard]] std::optional<Duration> get_peak_confirmation_delay() const { return timer_.get_peak_delay(); }
   // Whether a block that was captured at `capture_time` and is sent now is likely to arrive within `max_age`.
   [[nodiscard]] bool can_arrive(MonotonicTime now, MonotonicTime capture_time, Duration max_age) const;
   // Where the newest confirmed block ends that viewers can decode.

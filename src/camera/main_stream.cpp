@@ -52,6 +52,7 @@ std::optional<GapCause> MainStream::find_pause_cause(MonotonicTime now) const {
 // When shedding starts, the block ends early, so the frames that have been sent are not wasted.
 bool MainStream::handle_frame(MonotonicTime now, const CapturedFrame& frame) {
   if (frame.is_still) return true;
+  source_latency_ = now - frame.capture_time;
   const GatewayClient& client = uplink_.gateway_client;
   SendScheduler& scheduler = uplink_.scheduler;
   if (frame.frame.is_keyframe) scheduler.start_gop(frame.capture_time);
@@ -69,7 +70,7 @@ Duration MainStream::choose_block_duration(const CapturedFrame& /*frame*/) const
   const bool follows_shedding = skip_cause_ == GapCause::kCongestion;
   const bool needs_own_block =
       job_ && job_->is_refresh() && (follows_shedding || scheduler.is_shedding() || scheduler.is_congested());
-  return needs_own_block ? 0us : uplink_.get_block_duration();
+  return needs_own_block ? 0us : uplink_.choose_block_duration(sender.get_peak_confirmation_delay(), source_latency_);
 }
 
 void MainStream::open_block(MonotonicTime now, BlockHeader header, const CapturedFrame& first_frame) {

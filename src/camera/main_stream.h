@@ -44,6 +44,7 @@ class MainStream final : private StreamCapture::Listener {
   // Of the newest frame. Empty if it is shed or has no route.
   std::optional<SendJob> job_;
   bool has_route_ = false;
+  Duration source_latency_{};
   // Of the block that is filling.
   BlockHeader header_;
   // Why that block is not sent.

@@ -80,7 +80,7 @@ Duration Substream::compute_picture_age(MonotonicTime capture_time) const {
 // Without the frames after it, a keyframe needs less airtime and is complete sooner.
 Duration Substream::choose_block_duration(const CapturedFrame& frame) const {
   const bool needs_own_block = frame.frame.is_keyframe && compute_picture_age(frame.capture_time) > kFrozenPictureAge;
-  return needs_own_block ? 0us : uplink_.get_block_duration();
+  return needs_own_block ? 0us : uplink_.choose_block_duration();
 }
 
 bool Substream::handle_frame(MonotonicTime /*now*/, const CapturedFrame& frame) {

@@ -7,6 +7,8 @@ namespace {
 // does not depend on its duration.
 constexpr Duration kMinLongRoundTrip = 120ms;
 constexpr Duration kLongRouteBlockDuration = 333ms;
+// A third of the usual GOP. Where delays vary by more, the live deadline leaves no room for a longer block.
+constexpr Duration kMaxBlockDuration = 667ms;
 
 }  // namespace
 
@@ -22,9 +24,16 @@ Uplink::Uplink(const NodeContext& context, const MeshConfig& config, const Key& 
       boot_id_(context.boot_id),
       camera_key_(camera_key) {}
 
-Duration Uplink::get_block_duration() const {
-  return has_link_retries_ && gateway_client.get_route().base_round_trip >= kMinLongRoundTrip ? kLongRouteBlockDuration
-                                                                                              : kBlockDuration;
+// A block can be overtaken only if its delay exceeds its successor's duration. So blocks last as long as the slowest
+// recent confirmation took, as far as that leaves them in time.
+Duration Uplink::choose_block_duration(std::optional<Duration> peak_delay, Duration source_latency) const {
+  if (!has_link_retries_) return kBlockDuration;
+  const Duration min_duration =
+      gateway_client.get_route().base_round_trip >= kMinLongRoundTrip ? kLongRouteBlockDuration : kBlockDuration;
+  // In a shortage, the delay can rise by a second within one block.
+  if (!peak_delay || allocation.get().main_share < 1) return min_duration;
+  return std::max(min_duration, std::min(std::clamp(*peak_delay, kBlockDuration, kMaxBlockDuration),
+                                         kMaxReleaseAge - source_latency - *peak_delay));
 }
 
 BlockSealer Uplink::make_sealer(const BlockHeader& header, std::uint8_t attempt, std::size_t expected_media_size) {

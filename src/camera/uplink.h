@@ -13,8 +13,10 @@ class Uplink {
   Uplink(const NodeContext& context, const MeshConfig& config, const Key& camera_key,
          MeshNode::PacketHandler packet_handler);
 
-  // For both streams.
-  [[nodiscard]] Duration get_block_duration() const;
+  // `peak_delay` is that of the stream's confirmations, and `source_latency` the age of its frames at the camera.
+  // Without the former, the result depends only on the route's length.
+  [[nodiscard]] Duration choose_block_duration(std::optional<Duration> peak_delay = {},
+                                               Duration source_latency = {}) const;
   // The only source of block nonces in a boot, so none repeats.
   BlockSealer make_sealer(const BlockHeader& header, std::uint8_t attempt, std::size_t expected_media_size);
   // The result adds the size of the symbols that it sends to `sent_bytes`.

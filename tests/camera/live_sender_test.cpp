@@ -73,6 +73,9 @@ class LiveSenderTest : public testing::Test {
     FAIL() << "no status of the camera can be answered";
   }
 
+  [[nodiscard]] Duration choose_block_duration(Duration source_latency = {}) const {
+    return uplink_.choose_block_duration(sender.get_peak_confirmation_delay(), source_latency);
+  }
   [[nodiscard]] std::optional<GatewayId> get_primary() const { return uplink_.gateway_client.get_primary(); }
 
   MonotonicTime now{100s};
@@ -113,6 +116,19 @@ TEST_F(LiveSenderTest, ABlockThatIsResentToAnotherGatewayBidsItsAge) {
   ASSERT_GT(packet_count, 0);
   run_for(1800ms, {false, true});
   EXPECT_GT(max_bids[1], max_bids[0] + 1s);
+}
+
+TEST_F(LiveSenderTest, BlocksKeepTheirDurationWhileConfirmationsAreFast) {
+  EXPECT_EQ(choose_block_duration(), kBlockDuration);
+  confirm_blocks_after(400ms, 2);
+  EXPECT_EQ(choose_block_duration(), kBlockDuration);
+}
+
+TEST_F(LiveSenderTest, SlowConfirmationsLengthenBlocksOnlyAsFarAsTheyStayInTime) {
+  confirm_blocks_after(900ms, 1);
+  EXPECT_EQ(choose_block_duration(), 667ms);
+  EXPECT_EQ(choose_block_duration(/*source_latency=*/450ms), 600ms);
+  EXPECT_EQ(choose_block_duration(/*source_latency=*/1s), kBlockDuration);
 }
 
 TEST_F(LiveSenderTest, AnOverdueBlockStaysWithAGatewayThatWorks) {
