@@ -189,6 +189,9 @@ Each change by itself, and what failed, on seed 1:
 | With a growth of 5 | 0.94 | | 0.69 | 0.28 | |
 | With a growth of 8 | | | 0.79 | 0.34 | 0.11 |
 
+`slow_cpu` is unchanged but for its frame p99, which fell from 513 to 424 ms on seed 27. It is 0.976 viewable, with a worst live ratio of 0.979, against 0.977 and 0.981 before.
+So earlier changes had already met that target of 0.97. Seed 4471 gave 0.976 and 0.972.
+
 `slow_hosts` stalls no relay. Its frame p50 fell by 6 to 9 ms on each of four seeds. It was 0.987, 0.999, 1 and 1 viewable on seeds 36, 2, 11 and 12, against 0.991, 1, 1 and 1.
 
 Two further pairs in `up` ran while the host's load average was near 200, which starves the relays. The first trial's variant was **0.43 and 0.21** viewable, and the old code 0.45 and 0.54.
