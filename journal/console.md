@@ -171,4 +171,18 @@ Each column is one run. Garbage collection took up to 200 ms in a profile, and s
 Those two runs had one task over 100 ms in each of the two views, against 7 and 3 before. In the traces, the map's is its opening, which scans all sites and lays out the page.
 Reading the body as a stream worked too, but Chromium then reports some complete requests as failed.
 
+Both were the task that opens the view, of which a third to a half was a forced layout: of 400 rows of dark cameras, and of 420 tiles as soon as the first picture measured itself.
+
+| opening task's CPU time, ms, one run each at a load of 90 to 145 | map | at a spot | overview |
+| --- | --- | --- | --- |
+| Before | 113 | 228, with a collection | 136 |
+| 50 rows a repaint; tiles only once the grid is measured | 108 | 107 | 146 |
+| And no picture in the first step | 136, with a collection | under 80 | 90 |
+| And a large map one repaint after its panel; two runs, alternating with the next row | 51, 71 | 90, 88 | 85, 82 |
+| Before, again | 108, 147 | 93, 101 | 166, 141 |
+
+The rows alone gained nothing measurable, although their layout fell from 35 to 12 ms. **The aim is not confirmed**, since no run had a quiet host. In most runs, before and after, one or two other tasks were
+charged 160 to 620 ms, each time in another function, such as reading a cookie. That looks like stalls of the host. The longest recurring task is now a poll of the cameras, 60 to 102 ms, of which
+`listNodeProblems` takes about half.
+
 Each poll still transfers whole lists. Changes since a cursor, as incidents have, and relays only for the area in view would cut that traffic.

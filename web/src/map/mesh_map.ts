@@ -12,7 +12,7 @@ const MAX_SITE_COUNT_FOR_RELAY_HITS = 400;
 const MAX_ZOOM = 17;
 /** A map that takes longer to paint continues in further tasks. */
 const PAINT_SLICE_MS = 30;
-const MAX_SITE_COUNT_FOR_ONE_TASK = 20_000;
+export const MAX_SITE_COUNT_FOR_ONE_TASK = 20_000;
 const STEPS_PER_CLOCK_READING = 300;
 /** Of a spot in the address. */
 const SPOT_ROUNDING_DEG = 1e-5;

@@ -22,7 +22,7 @@ import {
   parseCameraNode,
 } from "../map/geometry";
 import { COLORS, type Layers, LINK_THRESHOLDS, LOAD_THRESHOLDS, type Scene } from "../map/map_painter";
-import { type BaseMap, MeshMap } from "../map/mesh_map";
+import { type BaseMap, MAX_SITE_COUNT_FOR_ONE_TASK, MeshMap } from "../map/mesh_map";
 import { ReliefLayer } from "../map/relief_layer";
 import { isAnswered, useGroundLocation, useSightlines } from "../map/terrain_queries";
 import { computeFix } from "../map/triangulation";
@@ -83,7 +83,7 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
   return (
     <main class="split">
       <div class="map-area">
-        <MapCanvas scene={scene} isSpotReady={isSpotReady} />
+        <DeferredMapCanvas scene={scene} isSpotReady={isSpotReady} />
         {sites.size === 0 && (
           <p class="empty">{isLoaded ? "The gateway's configuration lists no sites." : "Loading…"}</p>
         )}
@@ -116,7 +116,19 @@ export function MapView({ node, spot: typedSpot, bearings = [] }: MapRoute): JSX
   );
 }
 
-function MapCanvas({ scene, isSpotReady }: { scene: Scene; isSpotReady: boolean }): JSX.Element {
+interface MapCanvasProps {
+  scene: Scene;
+  isSpotReady: boolean;
+}
+
+/** A large map opens one repaint after its panel, so that each has its own task. */
+function DeferredMapCanvas(props: MapCanvasProps): JSX.Element | null {
+  const [isShown, setIsShown] = useState(props.scene.sites.size <= MAX_SITE_COUNT_FOR_ONE_TASK);
+  useEffect(() => setIsShown(true), []);
+  return isShown ? <MapCanvas {...props} /> : null;
+}
+
+function MapCanvas({ scene, isSpotReady }: MapCanvasProps): JSX.Element {
   const backend = useBackend();
   const container = useRef<HTMLDivElement>(null);
   const map = useRef<MeshMap | null>(null);

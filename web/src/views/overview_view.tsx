@@ -26,12 +26,13 @@ export function OverviewView(): JSX.Element {
   const allCameras = loadedCameras ?? [];
   const area = useRef<HTMLDivElement>(null);
   const { width, height } = useElementSize(area);
-  // The grid has its final height only once its width is known.
+  // The grid has its final height only once its width is known, and measuring it with its tiles would lay them out twice.
   const isMeasured = width > 0;
   useLayoutEffect(() => {
     const element = area.current;
     if (!element || !isMeasured) return;
-    element.scrollTop = scrollOffset.peek();
+    // It forces a layout, in the task that has already removed the previous view.
+    if (scrollOffset.peek() > 0) element.scrollTop = scrollOffset.peek();
     return () => void (scrollOffset.value = element.scrollTop);
   }, [isMeasured]);
   useTileShortcuts();
@@ -40,7 +41,9 @@ export function OverviewView(): JSX.Element {
   const pageCount = Math.ceil(matches.length / PAGE_TILE_COUNT);
   const pageIndex = Math.max(Math.min(chosenPageIndex.value, pageCount - 1), 0);
   const cameras = matches.slice(pageIndex * PAGE_TILE_COUNT, (pageIndex + 1) * PAGE_TILE_COUNT);
-  const pictureCount = useGrowingCount(cameras.length, PICTURES_PER_REPAINT);
+  // A picture measures itself, so one in the first step would lay out all tiles in the task that opens the view.
+  const pictureCount =
+    useGrowingCount(cameras.length + PICTURES_PER_REPAINT, PICTURES_PER_REPAINT) - PICTURES_PER_REPAINT;
   const fittedWidth = Math.min(chooseLayout(cameras.length, width, height).tileWidth, 480);
   const columnWidth = tileWidth.value
     ? `minmax(${tileWidth.value}px, 1fr)`
@@ -84,7 +87,7 @@ export function OverviewView(): JSX.Element {
         </div>
       </div>
       <div class="thumbnails" ref={area} style={{ gridTemplateColumns: `repeat(auto-fill, ${columnWidth})` }}>
-        {cameras.map(({ id }, index) => (
+        {(isMeasured ? cameras : []).map(({ id }, index) => (
           <Tile key={id} camera={id}>
             {index < pictureCount && <ThumbnailPicture camera={id} />}
           </Tile>
