@@ -92,9 +92,13 @@ void MeshCapacityEstimator::add_sample(Sample sample) {
     efficiency_ = std::max(efficiency_, kExtrapolationShare * rate * busy_utilization_ / utilization / saturated_rate_);
   }
 
-  const double max_probe = kMaxBlindProbePerSecond + kProbePerGrowth * std::max(0.0, rate / busy_rate_ - kMinGrowth);
-  const double probe =
-      std::clamp(kProbeGain * (target_s / (high_delay_s + 1e-3) - 2), 0.0, std::min(max_probe, kMaxProbePerSecond));
+  // The received rate also grows after an overreaction, and a queue shows an excess only seconds later. So the rise
+  // slows as the last hops fill.
+  const double idle_share = std::max(0.0, 1 - utilization);
+  const double max_probe =
+      std::min(kMaxBlindProbePerSecond + kProbePerGrowth * std::max(0.0, rate / busy_rate_ - kMinGrowth),
+               kMaxProbePerSecond * idle_share * idle_share);
+  const double probe = std::clamp(kProbeGain * (target_s / (high_delay_s + 1e-3) - 2), 0.0, max_probe);
   efficiency_ *= std::exp(elapsed_s * (probe + kIntegralGain * (target_s - delay_s) / (target_s + delay_s)));
   // Against windup, where shedding does not shorten the queue.
   const double min_capacity = std::max(sample.min_demand, delay_s > target_s ? kMinEfficiency * rate : 0);

@@ -123,6 +123,28 @@ TEST_F(RateAllocatorTest, ReleasesTheCamerasAtOnceWhenTheLastHopsBecomeIdle) {
   EXPECT_EQ(get_share(), 1);
 }
 
+// Returns the factor by which the estimate grows in 3 s without a queue, at a fifth more than the overload's rate.
+double measure_capacity_growth(double last_hop_utilization) {
+  MeshCapacityEstimator estimator;
+  const auto add_samples = [&](Duration queue_delay, double received_rate) {
+    for (Duration elapsed{}; elapsed < 3s; elapsed += kStep) {
+      estimator.add_sample({.elapsed_s = to_seconds(kStep),
+                            .queue_delays = std::vector(100, queue_delay),
+                            .received_rate = received_rate,
+                            .last_hop_utilization = last_hop_utilization,
+                            .max_demand = 1000 * kMainRate});
+    }
+    return estimator.get_capacity();
+  };
+  const double overload_capacity = add_samples(600ms, 50 * kMainRate);
+  return add_samples(0ms, 60 * kMainRate) / overload_capacity;
+}
+
+TEST(MeshCapacityEstimatorTest, ProbesQuicklyOnlyWhileTheLastHopsHaveSpareAirtime) {
+  EXPECT_GT(measure_capacity_growth(0.2), 2);
+  EXPECT_LT(measure_capacity_growth(0.85), 1.2);
+}
+
 TEST_F(RateAllocatorTest, LeavesAQueueThatHalfOfItsCamerasBypassToTheOthers) {
   bypass_count = 50;
   capacity = 55 * kMainRate;
