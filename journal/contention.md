@@ -74,6 +74,18 @@ Three nearly equal builds gave 0.89 to 0.997 viewable in rain, and one gave `sha
    Radios of one rate lose frames in fades, so this design does not apply to them.
 2. **The limit assumes perfect scheduling.** With link rates, the second ring of relays is 60% busy and waits for its receivers 30% of the time. On shared channels,
    the radios beside the gateway are blocked for 60% of the time at 0.15 of the limit, since a transmission silences the neighbors of both ends.
-3. **Rain's losses are in its first seconds.** Links slow while prices still follow the past 4 s, and trains and beacons triple the control airtime. The runs' second halves were 0.987 to 0.999 viewable.
+3. **`link_rates_rain`** is 0.90 to 0.97 viewable on seeds 1, 7101, 7102 and 442362, with a worst 1% of 0.58 to 0.82. Its losses are not only in the first seconds, as had been assumed: they recur every 5 to 8 s.
+   In three traced runs of seed 1, the worst cameras share one last hop, which is 84% busy: it sends for 0.34 of its time, receives for 0.23, and waits 0.27 for its receivers, which for the slowest packets were other last hops.
+   Their slowest 1% of packets take 1,716 ms, of which 1,486 are in nodes' queues, and none is resent. That relay's surcharge is out of phase with its queue: 56 to 65 km beside a queue of 0.4 to 1.4 s, and 85 km
+   when it had drained. Of one run's 83 lost blocks, 51 were shed, 20 late and 12 overtaken. Pricing the standing queue gained nothing beyond the noise, in the mean viewable ratio of those four seeds:
+
+   | weight of the standing delay: immediate; in the slow mean | 0; 0 | 0.5; 0.4 | 0.5; 1 | 1; 2 |
+   | --- | --- | --- | --- | --- |
+   | Viewable | 0.949 | 0.928 | 0.972 | 0.919 on two seeds, against 0.933 |
+
+   The second column also lowered `link_rates` on seed 301 to 0.81.
+
+   **`link_rates` on seed 301** gives 0.998; 0.94 at 0.555 of its limit, where the target assumes half. Its ten busiest radios are 89 to 96% busy, with 0.43 for reception and 0.145 for waits for a receiver.
+   Its only losses are ten blocks that were shed in the first 2 measured seconds.
 4. **The mountain map with link rates** gave 0.9994; 1 at 0.35 of its limit, and 0.75; 0.08 at 0.50, over 6 s after 9 s of warm-up. The worst cameras share one relay
    that is 96% busy, and some packets take 91 hops. That run was not traced.

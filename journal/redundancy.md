@@ -91,3 +91,17 @@ Statuses every 200 ms while unanswered, to learn of a step to 60% loss sooner: t
 
 The margin is now 3.1 deviations, and 3.3 for keyframes. At 3.5 the chain with 100 ms fades exceeded its send ratio of 2.6.
 On six seeds with 31 to 33% symbol loss, 0.9917 to 0.9992 of the blocks are on time, at a ratio of 2.37 to 2.68.
+
+## A queue that forms after a block has left
+
+Campaign seed 5100151 has no link retries and 2% of loss per link, yet its send ratios rose to 8, which kept its relays overloaded. When a queue forms, a block's first symbols arrive without
+a congestion mark, and the rest expire. The camera had checked the route's price only when it sent the block, so reports such as 2 of 81 symbols counted as radio loss. Later reports were all
+marked, so nothing lowered the estimate. A block now counts as congested if the price reaches the expiry age at any time until its report. Over eight bitrates from 289 to 296 kbit/s:
+
+| | mean viewable | runs with a freeze of over 5 s |
+| --- | --- | --- |
+| Before | 0.33 | 2 |
+| With the fix of [bug 460](bugs/bug-460-jitter-limits-a-busy-route.md) alone | 0.35 | 4 |
+| With both | 0.72 | 0 |
+
+That seed now sheds a quarter of its video, so the test of watched cameras in an overload runs it at 440 kbit/s, and a second test keeps the original bitrate.
