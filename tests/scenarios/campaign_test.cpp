@@ -6,6 +6,7 @@
 
 #include "runtime/text_file.h"
 #include "scenarios/scenario_run.h"
+#include "support/known_bug.h"
 #include "support/temporary_directory.h"
 #include "testbed/model/fault_schedule.h"
 
@@ -62,6 +63,25 @@ TEST(CampaignScenario, RelievesASlowLinkBeforeAHostThatHasStalled) {
   for (const std::uint64_t seed : {12000041, 12000045}) {
     EXPECT_LT(ScenarioRun(generate_steal_scenario(seed), {"drain_s=6"}).get_figure("/longest_freeze_ms"), 5000) << seed;
   }
+}
+
+// The video needs about half of the capacity limit, and no fault occurs.
+TEST(CampaignScenario, SavesEverythingOnLoadedRadiosOf5Mbit) {
+  const ScenarioRun run(generate_shortage_scenario(9330023), {"event=[]", "duration_s=10", "drain_s=20"});
+  ASSERT_LT(run.get_figure("/captured_mbit_s"), 0.55 * run.get_figure("/capacity_limit_mbit_s"));
+  EXPECT_KNOWN_BUG(540, run.get_figure("/saved_ratio") == 1);
+}
+
+// The map has five cameras of 150 kbit/s, and three shared channels whose links fade.
+TEST(CampaignScenario, StaysLiveInHeavyRainOnSharedChannels) {
+  const std::string text = generate_radio_scenario(12000694);
+  const std::string rain =
+      "event=[{at_s=0, action='weather', center_km=[2.5, 3.9], radius_km=4, extra_loss=0.25, attenuation_db_km=10}]";
+  const TemporaryDirectory directory;
+  const auto report = run_simulation(parse_scenario(text, "scenario.toml", {rain, "duration_s=6", "drain_s=2"}),
+                                     {directory.get_path(), 1});
+  ASSERT_GT(report.at("blocks_captured"), 0);
+  EXPECT_KNOWN_BUG(541, report.at("live_ratio") >= 0.9);
 }
 
 // Its farthest camera is about 15 lossy hops of 30 ms away.
