@@ -84,6 +84,18 @@ TEST(CampaignScenario, StaysLiveInHeavyRainOnSharedChannels) {
   EXPECT_KNOWN_BUG(541, report.at("live_ratio") >= 0.9);
 }
 
+// Three cameras send about twice the rate of their gateway's link for 3 s.
+TEST(CampaignScenario, KeepsThePicturesInASurgeOnANarrowUplink) {
+  const std::string events = R"(event=[{at_s=0, action='throttle_wired', target='gateway:1', rate_mbit_s=2.031},
+      {at_s=8.369, action='surge', target='all_cameras', duration_s=3, factor=5}])";
+  const TemporaryDirectory directory;
+  const auto report =
+      run_simulation(parse_scenario(generate_uplink_scenario(12000687), "scenario.toml", {events, "drain_s=2"}),
+                     {directory.get_path(), 1});
+  ASSERT_EQ(report.at("shed_ratio"), 0);
+  EXPECT_KNOWN_BUG(542, report.at("longest_freeze_ms") < 4000);
+}
+
 // Its farthest camera is about 15 lossy hops of 30 ms away.
 TEST(CampaignScenario, MeetsTheLiveDeadlineOnALongRouteWithoutFaults) {
   const ScenarioRun run(generate_membership_scenario(930268),
