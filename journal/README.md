@@ -7,7 +7,7 @@ findings of independent tests.
 | area | decisions |
 | --- | --- |
 | Links and routing | [The mesh](mesh.md), [link airtime and fades](link-airtime.md), [the link model](link-model.md), [loss recovery](loss-recovery.md), [lost blocks](block-delivery.md), [priced routing](priced-routing.md), [slow prices and balanced gateways](gateway-balance.md), [contention](contention.md), [moving before shedding](gateway-moves.md), [control on measured quantities](mesh-control.md), [a shortage of CPU time](cpu-shortage.md), [fewer wake-ups](wakeups.md) |
-| Overload | [Allocating rates](rate-allocation.md), [price, drops and shedding](congestion.md), [resuming and failover](shedding.md), [pictures in severe overload](severe-overload.md) |
+| Overload | [Allocating rates](rate-allocation.md), [tracing the overload scenarios](overload-traces.md), [price, drops and shedding](congestion.md), [resuming and failover](shedding.md), [pictures in severe overload](severe-overload.md) |
 | Coding | [The fountain code](fountain-code.md), [redundancy](redundancy.md), [block length](block-length.md), [the loss sweep](loss-sweep.md) |
 | Cameras | [Ingest](ingest.md), [dates](dates.md), [the spool's size](spool-size.md), [steering](steering.md), [patrol](patrol.md) |
 | Gateways and viewers | [Serving viewers](gateway.md), [slow connections](slow-connections.md), [one copy per uplink](uplink.md), [one path estimator](path-estimator.md), [slow hosts](slow-hosts.md), [the HTTP server](http.md), [a crowd](gateway-overload.md), [one muxer per camera](live-ts.md), [ten times the region](wired-scale.md), [the console](console.md), [incidents and links](incidents.md) |

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "allocation/mesh_capacity_estimator.h"
+#include "support/known_bug.h"
 
 namespace ridgeline {
 namespace {
@@ -128,6 +129,22 @@ TEST_F(CameraAllocationTest, EveryDelayLowersTheSpareShare) {
     run_for(20s, inputs);
     EXPECT_LT(allocation.get_spare_share(), 0.7);
   }
+}
+
+// A keyframe's block can be as large as one second of video. The checker expects a saved block within 15 s.
+TEST(BackfillRateControllerTest, SendsAKeyframeBlockWithin15SecondsOfAShortageOnAFullRoute) {
+  constexpr double kMainBytesPerSecond = 135'000;
+  constexpr double kStepSeconds = 0.05;
+  BackfillRateController controller;
+  double size_bytes = 0;
+  for (int step = 0; step * kStepSeconds < 15; ++step) {
+    size_bytes += kStepSeconds * controller.update_rate(kStepSeconds, {.live_delay = 250ms,
+                                                                       .total_delay = 250ms,
+                                                                       .main_bytes_per_second = kMainBytesPerSecond,
+                                                                       .is_backfilling = true});
+  }
+  ASSERT_GT(size_bytes, kMainBytesPerSecond / 2);
+  EXPECT_KNOWN_BUG(530, size_bytes >= kMainBytesPerSecond);
 }
 
 }  // namespace
