@@ -197,8 +197,21 @@ So earlier changes had already met that target of 0.97. Seed 4471 gave 0.976 and
 Two further pairs in `up` ran while the host's load average was near 200, which starves the relays. The first trial's variant was **0.43 and 0.21** viewable, and the old code 0.45 and 0.54.
 The CPU time that the relays got varied from 1.4 to 1.8 cores, so these runs show no gain and do not rule out a loss.
 
+The landed code against the old, in alternating runs of `up`. The fifth of the valley ran on a busy host, on seeds 1 to 3, and the valley on a host with nothing else.
+
+| viewable | before | after |
+| --- | --- | --- |
+| A fifth of the valley on 4 cores | 0.978, 0.978, 0.963 | 0.993, 0.993, 0.966 |
+| On 3 cores | 0.59, 0.30, 0.52 | **0.51**, 0.30, 0.53 |
+| Its live ratio for the worst camera | 0.81, 0.59, 0.67 | **0.70**, 0.60, 0.73 |
+| Its share of shed video | 0.37, 0.60, 0.37 | 0.23, 0.44, 0.10 |
+| The valley on 20 cores | 0.8.0: 0.67, 0.59, 0.83 | **0.63, 0.78, 0.78** |
+| The same, in another benchmark | | **0.62, 0.61, 0.91** |
+
 ### What stands in the way
 
+- **The valley on 20 cores misses 0.999.** It is now level with 0.8.0, but on a slower host than before, and the old code did not run there. The median frame takes 650 to 870 ms in both versions.
+  Relays get 12 cores, and take 18 when they can. Runs shed 1 to 33% of the video, and the one that shed 1% was still only 0.91 viewable, so shedding less would not reach the target.
 - **Just beyond saturation, blocks are late and little is shed** (bug 525). At 400 µs per frame the median frame takes 0.9 s, while the CPU delay and the price are only 10 to 30 ms.
   Shedding on confirmations that take over 1.05 s shed a fifth, and gave 0.48 and 0.62 on seeds 2 and 3, against 0.48 and 0.64. At 20 ms per wake-up it gave 0.48 and 0.49, against 0.84 and 0.86.
   So a camera's own delay does not tell whether shedding helps.

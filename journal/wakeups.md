@@ -153,3 +153,20 @@ Together that is about 0.2% of a relay's time (estimate). All of repricing is 6%
 Not built: a free list of packets [gained 1 to 2% before](runtime.md), and skipping the second socket on a relay that awaits no ack would gain under 1% (estimate).
 
 The comparison with 0.8.0 includes new work of the test bed: the emulator now parses each frame to attribute its airtime, which adds 9% to those instructions.
+
+### Three trade-offs on a full host
+
+The valley ran in `up` on 32 cores with nothing else, on seeds 9479, 9460 and 9478. This host was slower than the earlier one, and every run was fully viewable.
+The variants ran in the table's order each time, so an effect of the order is not ruled out.
+
+| variant | relay cores | frame p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| e2e4f325 | 18.2, 18.2, 18.1 | 183, 161, 144 | 451, 377, 428 |
+| No ack copies with data | 18.6, 17.7, 17.4 | 203, 148, 121 | 470, 340, 289 |
+| The throttle starts at 0.4 ms of lateness, not 1 | 18.0, 17.5, 17.3 | 165, 159, 142 | 349, 356, 320 |
+| A long tick of 3 ms, not 2 | 16.8, 17.4, 17.6 | 160, 155, 157 | 326, 366, 352 |
+| In a separate benchmark: 1aecc349 | 17.7, 18.4, 18.2 | 179, 158, 163 | 511, 332, 359 |
+| Alternating with it: 0.8.0, with some steal time | 16.8, 16.6, 17.3 | 256, 266, 218 | 741, 662, 606 |
+
+No variant takes less CPU time than 0.8.0, and none nears 14 cores or the latency targets.
+None was kept. The long tick also applies to hosts that are not full, where [3 ms adds 12 to 15 ms](runtime.md#relay-cpu-and-power) at the median. `tick_ms = 3` selects it.
