@@ -176,3 +176,8 @@ The check calls any 5 s without a picture at either recording viewer `slow_rerou
 | 153 hosts, 57 | Every block of the 8 samples was decoded. The ten longest freezes belong to four processes. Their hosts were not identified. |
 
 The gateway skipped what those viewers could not read, and they were told so. The violations stand, since the check cannot know that a viewer's host is at fault. A run without them needs viewers' hosts with spare cores.
+
+## The last series
+
+Two questions remain that one host cannot answer, both on 0.9.0's code. Does the valley hold in three runs of three, now that a pause is not taken for a CPU shortage?
+And with that change, the corrected read-back and spare cores for viewers, does `state` reach 0.99 for its worst 1%, and survive a power loss without a violation?
