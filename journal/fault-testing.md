@@ -45,6 +45,42 @@ campaign's faults are too short for the second and third. Each has a test that f
 | 19023 | `duplicate`, `out_of_order` | A camera disk restored from a backup without an epoch | None. It is a stated limit of promise 2. |
 | 3044, 5307, 6558, 9035, 7749, 12310, 17156, 18431 | `slow_reroute`, 5.2 to 10 s | In the first four, relays were throttled to 0.5 Mbit/s. The fifth has half-duplex 5 Mbit/s radios in weather. The others were not traced. | None. It is the known miss of promise 5. |
 
+## The new radios and wired paths
+
+Every seed has a scenario with a MAC scheduler. Of 2,000, 78% had a rate per link, 79% were half duplex, 25% had shared channels and 39% rain. Its five cameras at most test
+faults, not capacity. Every odd seed has narrow uplinks, 75% of them with viewer gateways, and a sudden shortage or steal time. A seed takes 5.3 s of CPU time, at most 16, and up to 83 MB.
+The draws, limits and checker did not change during these runs.
+
+| build | seeds | count | failed |
+| --- | --- | --- | --- |
+| 7203472f | 12000000 to 12000484 | 485 | 12000041, 12000045, 12000335, 12000439 |
+| 667af5e8 | to 12000801 | 317 | 12000687, 12000694 |
+| 07e376a1 | to 12001150 | 349 | |
+| 45265268 | to 12001381 | 231 | |
+| f1519793 | to 12001792 | 411 | |
+| 1963bc10 | to 12001964 | 172 | |
+| 41c21ee3 | to 12002600 | 636 | 12002259 |
+
+**7 of 2,601 seeds failed, so the aim of 2,000 without a failure is missed.** None had a lost saved block, a wrong frame, a wrong date or an understated age.
+On 7203472f, 0 of 300 steal scenarios alone failed (from 12100000), and 5 of 240 shortage scenarios (from 12200000).
+
+| seeds | symptom | cause | state on 1963bc10 or later |
+| --- | --- | --- | --- |
+| 12000041, 12000045 | Freezes of 6.0 and 6.4 s | A viewer gateway with a slow link kept its cameras; see below. | Fixed |
+| 12000335, 12000439, 12200189 | Freezes of 5.0 to 8.5 s | [Bug 470](bugs/bug-470-shortage-without-viewer-gateways.md) | Pass |
+| 12200179, 12200225 | Freezes of 6.2 and 7.0 s | The same, with a GOP of 4.8 s | Fail |
+| 9330023, 12200159, 12002259 | Blocks unsaved after 60 s | [Bug 540](bugs/bug-540-loaded-slow-radios-never-catch-up.md) | Fail |
+| 5100151, 12200066 | The same, or under 90% live | Bug 540 | Pass |
+| 12000694 | A freeze of 6.0 s | [Bug 541](bugs/bug-541-rain-on-shared-channels-with-fades.md) | Fails |
+| 12000687 | A freeze of 5.0 s | [Bug 542](bugs/bug-542-surge-on-a-narrow-uplink.md) | Fails |
+
+**A slow link beside stalled hosts.** Only the third of the viewer gateways with the highest [relief levels](slow-hosts.md) gives up work. Stalls reach a high level at once
+and hold it for 10 s, whereas a queue climbs in steps. So a gateway whose link delayed video by seconds kept its full share, because a peer stalled or had stalled.
+A queue of 1 s that is the gateway's own now gives a level above that of any stall. In 12 variants of each seed, failures fell from 10 of 24 to none, and the longest
+freeze from 6.4 to 2.1 s. `slow_hosts` has the same figures on seeds 2, 21, 23 and 36. Known issue 384 is unchanged, since its only viewer gateway has no substitute.
+
+Bypassing a distributor whose heartbeats are late was rejected on paper: behind a slow source each distributor would be late in turn, and every change repeats video on that link.
+
 ## Planted bugs
 
 A compile-time switch would put the bugs in the product's sources. A patch file breaks on any nearby edit, and needs a

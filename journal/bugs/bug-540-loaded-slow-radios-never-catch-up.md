@@ -1,8 +1,8 @@
 # Bug 540: at half of the limit, radios of 5 Mbit/s shed for good (open)
 
 - **Found by** the fault campaign's shortage scenario, whose recovery check requires every block to be saved within 60 s, and 90% live video.
-- **Frequency.** 2 of 240 shortage scenarios, 12200066 and 12200159, which makes about 1 in 500 seeds; and seed 9330023. Each has 16 to 20 cameras of 260 to 290 kbit/s
-  behind a ridge, on radios of 5 Mbit/s with 7 or 3 retries of their own, at 0.51 to 0.53 of the capacity limit.
+- **Frequency.** 2 of 240 shortage scenarios, 12200066 and 12200159, and 1 of 2,601 whole seeds, 12002259; also seed 9330023. Each has 16 to 20 cameras of 260 to 290 kbit/s
+  behind a ridge, on radios of 5 Mbit/s with 7 or 3 retries of their own, at 0.51 to 0.60 of the capacity limit.
 - **Cause.** The mesh is overloaded, whatever the faults. Without any event, 9330023 sheds 17%, and with them it still sheds 3 to 29% in each 5 s of the last 40.
   A camera that sheds backfills 1 kB/s, so what was shed is not saved in time. The busiest relay is busy for 92% of the time:
 
