@@ -181,3 +181,5 @@ The gateway skipped what those viewers could not read, and they were told so. Th
 
 Two questions remain that one host cannot answer, both on 0.9.0's code. Does the valley hold in three runs of three, now that a pause is not taken for a CPU shortage?
 And with that change, the corrected read-back and spare cores for viewers, does `state` reach 0.99 for its worst 1%, and survive a power loss without a violation?
+
+The valley's result raised a third: did the rule for pauses make a really saturated host worse? Only alternating runs on the same hosts can tell.
