@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import random
 import struct
 import time
@@ -10,13 +11,14 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 
 from rtsp_camera import FrameId, RtspCamera
 
 CONNECTION_ERRORS = (aiohttp.ClientError, asyncio.TimeoutError, ConnectionError)
-BLOCK_HEADER = struct.Struct("<IQQ8xq4xH?3x")
+BLOCK_HEADER = struct.Struct("<IQQ8xqIH?2xB")
 HEARTBEAT, STREAM_BLOCK, STALL_NOTICE, ARCHIVE_BLOCK, ARCHIVE_PAGE_END = 4, 5, 6, 7, 8
 CAUSE_SLOW_CONNECTION = 4
 TS_PACKET_BYTES = 188
@@ -33,6 +35,8 @@ class Block:
     is_keyframe: bool
     # None stands for bytes that the source did not send.
     frames: tuple[FrameId | None, ...]
+    duration_s: float
+    is_date_estimated: bool
 
 
 @dataclass
@@ -68,6 +72,9 @@ class ArchiveRead:
     blocks: list[Block] = field(default_factory=list)
     frames: list[FrameId | None] = field(default_factory=list)
     spans: list[tuple[float, float]] = field(default_factory=list)
+    # A timeline's `spans` without the unavailable ones, and those with estimated dates.
+    footage_spans: list[tuple[float, float]] = field(default_factory=list)
+    estimated_spans: list[tuple[float, float]] = field(default_factory=list)
 
 
 @dataclass
@@ -111,6 +118,18 @@ class ZipExport:
 
 
 @dataclass
+class HoldCall:
+    method: str
+    # Empty for a list.
+    hold: dict[str, Any]
+    start_time: float = field(default_factory=time.monotonic)
+    # These keep their defaults without a response.
+    end_time: float = math.inf
+    status: int = 0
+    reply: dict[str, Any] = field(default_factory=dict)
+
+
+@dataclass
 class Record:
     source: RtspCamera
     # UTC minus monotonic time when the cluster started. Its nodes ignore later steps of the host's wall clock.
@@ -122,6 +141,9 @@ class Record:
     snapshots: list[Snapshot] = field(default_factory=list)
     media: list[MediaEvent] = field(default_factory=list)
     zip_exports: list[ZipExport] = field(default_factory=list)
+    hold_calls: list[HoldCall] = field(default_factory=list)
+    # The cameras whose footage may expire during the run.
+    expiring_cameras: set[int] = field(default_factory=set)
     # The cameras that still reported unsaved video at the end.
     backfilling_cameras: set[int] = field(default_factory=set)
     # Periods in which the audit's own process did not run, so that its timestamps are late.
@@ -199,14 +221,15 @@ class Clients:
     ready_gateways: set[int] = field(default_factory=set)
 
     def parse_block(self, header: bytes, body: bytes) -> Block:
-        camera, block_id, boot_id, utc_us, frame_count, is_keyframe = BLOCK_HEADER.unpack(header)
+        camera, block_id, boot_id, utc_us, duration_us, frame_count, is_keyframe, cause = BLOCK_HEADER.unpack(header)
         frames = []
         offset = 0
         while offset < len(body):
             start = offset + (14 if body[offset] & 2 else 10)
             offset = start + int.from_bytes(body[offset + 1:offset + 4], "little")
             frames.append(self.record.source.identify_frame(body[start:offset]))
-        return Block(camera, block_id, boot_id, utc_us / 1e6, frame_count, is_keyframe, tuple(frames))
+        return Block(camera, block_id, boot_id, utc_us / 1e6, frame_count, is_keyframe, tuple(frames),
+                     duration_us / 1e6, cause == CAUSE_SLOW_CONNECTION)
 
     async def open_socket(self, gateway: int) -> aiohttp.ClientWebSocketResponse:
         url = f"{self.gateways[gateway]}/api/v1/stream"
@@ -325,8 +348,10 @@ class Clients:
                 return
             if read.kind == "timeline":
                 timeline = await response.json()
-                read.spans = [(parse_utc(span["begin"]), parse_utc(span["end"]))
-                              for span in timeline["spans"] + timeline["unavailable"]]
+                read.footage_spans, read.estimated_spans, unavailable_spans = (
+                    [(parse_utc(span["begin"]), parse_utc(span["end"])) for span in timeline[key]]
+                    for key in ("spans", "estimated_dates", "unavailable"))
+                read.spans = read.footage_spans + unavailable_spans
             elif read.kind == "export.mp4":
                 read.frames = list(map(self.record.source.identify_frame, split_mp4_frames(await response.read())))
             else:

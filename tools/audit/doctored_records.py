@@ -56,6 +56,28 @@ def generate_output_edits(record: Record) -> Iterator[Edit]:
         "reads": [], "final_reads": [replace(read, blocks=read.blocks[1:]) for read in record.final_reads]}
 
 
+def generate_timeline_edits(record: Record) -> Iterator[Edit]:
+    check = MediaChecker.check_timelines
+    read = next(read for read in record.reads if read.footage_spans and read.camera not in record.expiring_cameras)
+    yield "invented footage", check, "wrong_timeline", {"reads": [replace(read, footage_spans=[(1, 2)])]}
+    yield "invented estimate", check, "wrong_timeline", {"reads": [replace(read, estimated_spans=[(1, 2)])]}
+    marked_reads = [replace(final, blocks=[replace(block, is_date_estimated=True) for block in final.blocks])
+                    for final in record.final_reads]
+    yield "unmarked estimates", check, "wrong_timeline", {
+        "reads": [read for read in record.reads if read.kind == "timeline"], "final_reads": marked_reads}
+
+
+def generate_hold_edits(record: Record) -> Iterator[Edit]:
+    calls = record.hold_calls
+    listing = [call for call in calls if call.method == "GET" and call.status == 200][-1]
+    release = next(call for call in calls if call.method == "DELETE" and call.status == 200)
+    holds = listing.reply["holds"]
+    for name, edited in (("lost holds", []), ("repeated holds", holds * 2), ("revived hold", [*holds, release.reply]),
+                         ("changed holds", [hold | {"cameras": []} for hold in holds])):
+        yield name, MediaChecker.check_holds, "wrong_hold", {
+            "hold_calls": [*calls, replace(listing, reply={"holds": edited})]}
+
+
 def replace_manifest_parts(export: ZipExport, edit: Callable[[dict[str, Any]], list[dict[str, Any]]]) -> ZipExport:
     output = io.BytesIO()
     with zipfile.ZipFile(io.BytesIO(export.data)) as files, zipfile.ZipFile(output, "w") as edited_files:
@@ -73,7 +95,8 @@ def generate_export_edits(record: Record) -> Iterator[Edit]:
         "wrong_manifest": lambda part: [part | {"gaps": [{"begin": part["begin"], "end": part["end"]}]}],
         "saved_omitted": lambda part: [],
     }
-    export = max(record.zip_exports, key=lambda item: len(item.data))
+    export = max((export for export in record.zip_exports if export.camera not in record.expiring_cameras),
+                 key=lambda item: len(item.data))
     for kind, edit in edits.items():
         yield f"export: {kind}", MediaChecker.check_zip_exports, kind, {
             "zip_exports": [replace_manifest_parts(export, edit)]}
@@ -83,7 +106,8 @@ def find_undetected_record_edits(checker: MediaChecker) -> Iterator[str]:
     """Raises an exception if the record lacks a kind of observation, since its checks would then pass vacuously."""
     record = checker.record
     for name, check, kind, fields in [*generate_media_edits(record), *generate_output_edits(record),
-                                      *generate_export_edits(record)]:
+                                      *generate_export_edits(record), *generate_timeline_edits(record),
+                                      *generate_hold_edits(record)]:
         doctored = copy.copy(checker)
         doctored.record, doctored.findings, doctored.figures = replace(record, **fields), defaultdict(list), {}
         check(doctored)

@@ -34,7 +34,9 @@ topology = {layout = "chain", hop_count = 12, camera_count = 8}
 radio = {loss = [0.036, 0.036], burst_ms = [5, 25], drift_period_s = 0}
 protocol.link_retry_limit = 0
 """
-PROFILES = ["mesh", "storage", "overload", "field", "coding"]
+JITTER_VALLEY = VALLEY.replace("radio.load_factor = 0.12", "radio.load_factor = 0.06\nradio.hop_delay_ms = [2, 50]")
+EXPIRING_VALLEY = "\narchive = {retention_s = 15, segment_mib = 4}" + VALLEY
+PROFILES = ["mesh", "storage", "overload", "field", "coding", "restarts", "stalls", "retention"]
 Event = dict[str, str | float | list[float]]
 
 
@@ -73,6 +75,30 @@ class FaultDrawer:
                   (10, "kill pause isolate wipe rollback clock_step", ["random_cameras:3", "camera:0", "camera:1"])]
         return [self.draw_event(actions, targets) for count, actions, targets in groups for _ in range(count)]
 
+    def draw_restart_events(self) -> list[Event]:
+        """Restarts of all wired nodes at once, old and empty disks in every role, and reboots around an outage."""
+        outage: Event = {"at_s": round(self.generator.uniform(1, self.duration_s - 4), 2), "action": "kill"}
+        events = [outage | {"target": target, "duration_s": round(self.generator.uniform(0.2, 3), 2)}
+                  for target in ("gateway:0", "gateway:1", "archive:0", "archive:1", "archive:2")]
+        groups = [(4, "wipe rollback kill", [f"archive:{self.generator.randrange(3)}"]),
+                  (4, "wipe rollback", ["gateway:0", "gateway:1"]),
+                  (4, "wipe rollback", ["busiest_relays:3", "random_relays:10"]), (1, "kill", ["all_cameras"])]
+        events += [self.draw_event(actions, targets) for count, actions, targets in groups for _ in range(count)]
+        for camera in range(12):
+            target, start_s = f"camera:{camera}", round(self.generator.uniform(1, self.duration_s - 20), 2)
+            events.append({"at_s": start_s, "duration_s": 10, "action": "isolate", "target": target})
+            events.append({"at_s": start_s + 1, "duration_s": 0.2, "action": "kill", "target": target})
+            # The second reboot follows the first boot's handshake closely.
+            reboot: Event = {"at_s": round(start_s + 10 + self.generator.uniform(0.1, 5), 2), "duration_s": 0.5,
+                             "action": "kill", "target": target}
+            events.append(reboot | {"action": "rollback", "snapshot_at_s": start_s + 8} if camera % 3 == 0 else reboot)
+        return events
+
+    def draw_stall_events(self) -> list[Event]:
+        targets = ["gateway:0", "gateway:1", "archive:0", "archive:1", "archive:2", "random_cameras:8",
+                   "busiest_relays:4", "random_relays:20"]
+        return [self.draw_event("steal steal pause", [target]) for target in targets * 3]
+
     def draw_viewer_gateway_events(self, gateway_count: int) -> list[Event]:
         targets = [f"gateway:{RADIO_GATEWAY_COUNT + index}" for index in range(gateway_count)]
         return [self.draw_event("kill pause isolate steal", targets) for _ in range(3 * gateway_count)]
@@ -88,12 +114,15 @@ def format_scenario(profile: str, seed: int, video_keys: str, viewer_gateway_cou
     """`video_keys` are further keys of the inline table `video`. The profile `coding` has no viewer gateways."""
     drawer = FaultDrawer(random.Random(f"{profile} {seed}"), FAULT_DURATION_S)
     events = drawer.draw_mesh_events() if profile in ("mesh", "overload", "field") else []
-    events += drawer.draw_storage_events() if profile in ("storage", "overload", "field") else []
+    events += drawer.draw_storage_events() if profile in ("storage", "overload", "field", "retention") else []
+    events += drawer.draw_restart_events() if profile == "restarts" else []
+    events += drawer.draw_stall_events() if profile == "stalls" else []
     events += drawer.draw_overload_events() if profile == "overload" else []
     events += drawer.draw_viewer_gateway_events(viewer_gateway_count) if profile != "coding" else []
     text = (f"seed = {seed}\nwarmup_s = {WARMUP_S}\nduration_s = 0\ndrain_s = 3\nviewers.count = 0\n"
             f"video = {{{video_keys}, bitrate_kbit_s = {BITRATE_KBIT_S}}}")
-    text += {"coding": CHAIN, "field": FIELD_VALLEY}.get(profile, VALLEY)
+    text += {"coding": CHAIN, "field": FIELD_VALLEY, "stalls": JITTER_VALLEY,
+             "retention": EXPIRING_VALLEY}.get(profile, VALLEY)
     text += "" if profile == "coding" else f"viewer_gateway_count = {viewer_gateway_count}\n"
     for event in sorted(events, key=lambda event: event["at_s"]):
         text += "\n[[event]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())

@@ -3,14 +3,17 @@
 import asyncio
 import random
 import struct
+import tempfile
 import time
 from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 import aiohttp
 
-from api_clients import CONNECTION_ERRORS, Clients, MediaEvent, ZipExport, format_utc, receive_messages, send_message
+from api_clients import (CONNECTION_ERRORS, ArchiveRead, Clients, MediaEvent, ZipExport, format_utc, receive_messages,
+                         send_message, split_mp4_frames)
 from rtsp_camera import FrameId
 
 SUBSCRIBE_STREAMS, STREAM_MEDIA = 10, 11
@@ -84,3 +87,24 @@ async def fetch_zip_exports(clients: Clients, generator: random.Random) -> None:
                                            timeout=aiohttp.ClientTimeout(sock_read=3)) as response:
                 if response.status == 200:
                     clients.record.zip_exports.append(ZipExport(camera, now, await response.read()))
+
+
+async def export_with_command(clients: Clients, program: Path, endpoints_path: Path, generator: random.Random) -> None:
+    while True:
+        await asyncio.sleep(1)
+        end_utc = time.monotonic() + clients.record.utc_offset_s
+        read = ArchiveRead("ridgeline export", generator.randrange(clients.camera_count), end_utc - 20, end_utc)
+        with tempfile.TemporaryDirectory() as directory:
+            process = await asyncio.create_subprocess_exec(
+                program, "export", str(read.camera), f"{directory}/export.mp4", "--begin", format_utc(read.begin_utc),
+                "--end", format_utc(end_utc), "--endpoints", endpoints_path,
+                stdout=asyncio.subprocess.DEVNULL, stderr=asyncio.subprocess.DEVNULL)
+            try:
+                read.is_complete = await process.wait() == 0
+            finally:
+                if process.returncode is None:
+                    process.kill()
+                    await process.wait()
+            for path in sorted(Path(directory).glob("*.mp4"), key=lambda path: path.stat().st_mtime_ns):
+                read.frames += map(clients.record.source.identify_frame, split_mp4_frames(path.read_bytes()))
+        clients.record.reads.append(read)

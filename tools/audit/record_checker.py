@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from api_clients import CAUSE_SLOW_CONNECTION, MAX_SNAPSHOT_AGE_S, ArchiveRead, Block, LiveEvent, Record
+from hold_audit import find_hold_errors
 from rtsp_camera import FrameId
 
 # Allows for scheduling delays between the source's write and the camera node's read, and in the audit's clients.
@@ -58,12 +59,15 @@ class RecordChecker:
         self.blocks: dict[int, dict[int, Block]] = defaultdict(dict)
         self.session_cameras: dict[int, int] = {}
         self.check_blocks()
+        # The history of an installation has only the audit's own events, in monotonic time.
         self.history_offset_s: float = statistics.median(
             self.get_capture_time(self.blocks[event["camera"]][event["block"]]) - event["capture_us"] / 1e6
-            for event in self.history["captured"] if event["block"] in self.blocks[event["camera"]])
+            for event in self.history["captured"] if event["block"] in self.blocks[event["camera"]]
+        ) if self.history["captured"] else 0
         self.saved_times: dict[int, dict[int, float]] = defaultdict(dict)
         for event in sorted(self.history["saved"], key=self.get_event_time, reverse=True):
-            self.saved_times[event["camera"]][event["block"]] = self.get_event_time(event)
+            if event["camera"] not in record.expiring_cameras:
+                self.saved_times[event["camera"]][event["block"]] = self.get_event_time(event)
 
     def report(self, kind: str, time: float, camera: int, detail: str) -> None:
         self.findings[kind].append(f"at {time - self.window[0]:.2f} s, camera {camera}: {detail}")
@@ -237,6 +241,41 @@ class RecordChecker:
             if not read.is_complete or not read.blocks:
                 self.report("unavailable", read.time, read.camera, "the archive is unavailable or empty at the end")
 
+    def check_timelines(self) -> None:
+        """A timeline claims only footage that exists, and marks as estimated exactly the blocks that have that mark."""
+        blocks: dict[int, set[Block]] = defaultdict(set)
+        for read in self.record.reads + self.record.final_reads:
+            blocks[read.camera].update(read.blocks)
+        self.figures["estimated_spans"] = sum(len(read.estimated_spans) for read in self.record.reads)
+        for read in self.record.reads:
+            if not read.footage_spans or read.camera in self.record.expiring_cameras:
+                continue
+            periods = {block: (block.capture_utc, block.capture_utc + block.duration_s)
+                       for block in blocks[read.camera]}
+            estimated = [period for block, period in periods.items() if block.is_date_estimated]
+            exact = [period for block, period in periods.items() if not block.is_date_estimated]
+            # A block that only one node had may have been lost with that node's disk.
+            archived_ids = {block.id for block in periods}
+            live = [(block.capture_utc, block.capture_utc + block.duration_s)
+                    for block in self.blocks[read.camera].values() if block.id not in archived_ids]
+            for kind, spans, covering in (("footage", read.footage_spans, exact + live + read.estimated_spans),
+                                          ("estimated dates", read.estimated_spans, estimated)):
+                for start, end in (period for span in spans for period in subtract_periods(span, covering)):
+                    if end - start > TOLERANCE_S:
+                        self.report("wrong_timeline", read.time, read.camera,
+                                    f"no block matches {end - start:.2f} s of {kind} from {start:.2f}")
+
+    def check_holds(self) -> None:
+        self.figures["confirmed_hold_calls"] = sum(call.status in (200, 404) for call in self.record.hold_calls)
+        for time, detail in find_hold_errors(self.record.hold_calls):
+            self.findings["wrong_hold"].append(f"at {time - self.window[0]:.2f} s: {detail}")
+        if self.record.expiring_cameras:
+            remaining = {(read.camera, block.id) for read in self.record.final_reads for block in read.blocks}
+            saved = {(event["camera"], event["block"]) for event in self.history["saved"]}
+            self.figures["expired_blocks"] = len(saved - remaining)
+            if saved <= remaining:
+                self.findings["no_expiry"].append("no block has expired, so the hold was not tested")
+
     def measure_date_error(self, frame: FrameId, utc: float) -> float:
         """Returns the distance of `utc` from the period between the frame's scheduled and actual sending."""
         date, source = utc - self.record.utc_offset_s, self.record.source
@@ -251,15 +290,20 @@ class RecordChecker:
                 self.report("wrong_date", self.get_capture_time(block), block.camera,
                             f"block {block.id} is dated {error_s:+.1f} s off")
 
-    def check_backfill(self) -> None:
-        """The archive has every frame in the end, but for those that a fault of the camera node itself destroyed."""
+    def check_backfill(self, session_tail_s: float = 0) -> None:
+        """The archive has every frame in the end, but for those that a fault of the camera node itself destroyed.
+
+        A node that stops on purpose may not have read its session's last `session_tail_s`.
+        """
         archived = {frame for read in self.record.final_reads for block in read.blocks for frame in block.frames}
         for session, camera in self.session_cameras.items():
-            if session in self.record.source.substream_sessions:
+            if session in self.record.source.substream_sessions or camera in self.record.expiring_cameras:
                 continue
             node = f"camera:{camera} "
             exempt = [(start - 4, end) for start, end in self.find_fault_periods(node, ["kill"])]
             exempt += [(0, end) for _, end in self.find_fault_periods(node, ["wipe", "rollback"])]
+            last_time = self.record.source.send_times[session][-1]
+            exempt += [(last_time - session_tail_s, last_time)] if session_tail_s else []
             lost_times = [time for number, time in enumerate(self.record.source.send_times[session])
                           if self.window[0] < time < self.window[1] and (session, number) not in archived and
                           not any(start < time < end + TOLERANCE_S for start, end in exempt)]

@@ -14,11 +14,13 @@ import pickle
 import random
 import shutil
 import signal
+import ssl
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import aiohttp
@@ -27,8 +29,9 @@ from api_clients import Clients, Record
 from doctored_histories import find_undetected_edits
 from doctored_records import find_undetected_record_edits
 from fault_schedules import FAULT_DURATION_S, PROFILES, WARMUP_S, format_scenario
+from hold_audit import add_hold, change_holds, list_holds
 from media_checker import MediaChecker
-from media_clients import MediaViewer, fetch_zip_exports
+from media_clients import MediaViewer, export_with_command, fetch_zip_exports
 from rtsp_camera import BITRATE_KBIT_S, GOP_FRAME_COUNT, SUBSTREAM_GOP_FRAME_COUNT, RtspCamera, encode_clip
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -49,16 +52,23 @@ async def wait_for_backfill(clients: Clients) -> None:
     await asyncio.sleep(3)
 
 
-async def run_clients(options: argparse.Namespace, profile: str, endpoints_path: Path, record: Record) -> float:
-    """Returns the cameras' median symbol loss."""
+async def run_clients(options: argparse.Namespace, profile: str, endpoints_path: Path, record: Record,
+                      run_faults: Callable[[], Awaitable[None]], ca_path: Path | None = None) -> float:
+    """Runs until the end of `run_faults` and of the backfill. Returns the cameras' median symbol loss."""
     endpoints = json.loads(endpoints_path.read_text())
     async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {endpoints['token']}"},
+                                     connector=aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=ca_path)),
                                      timeout=aiohttp.ClientTimeout()) as session:
         clients = Clients(session, endpoints["gateways"], 0, record)
         clients.camera_count = len(await clients.fetch_camera_field("id"))
+        if profile == "retention":
+            cameras = list(range(clients.camera_count))
+            await add_hold(clients, random.Random(options.seed), "whole run", cameras[::2], 7200)
+            record.expiring_cameras.update(cameras[1::2])
         coroutines = [clients.record_own_stalls(), clients.watch_cameras("failover", 0, gateway_step=1),
                       clients.watch_cameras("slow", 0, block_delay_s=0.05), MediaViewer(clients).watch_cameras(),
-                      fetch_zip_exports(clients, random.Random(options.seed))]
+                      fetch_zip_exports(clients, random.Random(options.seed)),
+                      export_with_command(clients, options.program, endpoints_path, random.Random(options.seed + 1))]
         for gateway in range(len(clients.gateways)):
             coroutines += [clients.watch_cameras("fixed", gateway), clients.watch_live_ts(gateway, gateway, "main"),
                            clients.watch_live_ts(gateway, 4 + 3 * gateway, "best"),
@@ -66,10 +76,12 @@ async def run_clients(options: argparse.Namespace, profile: str, endpoints_path:
                            clients.watch_with_command(options.program, endpoints_path, gateway, "main"),
                            clients.watch_with_command(options.program, endpoints_path, 4 + gateway, "best"),
                            clients.read_random_ranges(random.Random(options.seed + gateway)),
-                           clients.fetch_snapshots(gateway), clients.poll_readiness(gateway)]
+                           clients.fetch_snapshots(gateway), clients.poll_readiness(gateway),
+                           change_holds(clients, random.Random(f"holds {options.seed} {gateway}")),
+                           list_holds(clients, clients.gateways[gateway])]
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(coroutine) for coroutine in coroutines]
-            await asyncio.sleep(WARMUP_S + FAULT_DURATION_S)
+            await run_faults()
             if profile != "coding":
                 await wait_for_backfill(clients)
             # aiohttp loses a cancellation that coincides with one of its timeouts.
@@ -96,7 +108,8 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
             await asyncio.sleep(0.05)
         record = Record(source, utc_offset_s=time.time() - time.monotonic())
         start_time = time.monotonic() + WARMUP_S
-        symbol_loss = await run_clients(options, profile, directory / "endpoints.json", record)
+        symbol_loss = await run_clients(options, profile, directory / "endpoints.json", record,
+                                        lambda: asyncio.sleep(WARMUP_S + FAULT_DURATION_S))
     finally:
         if cluster.returncode is None:
             cluster.send_signal(signal.SIGINT)
@@ -109,7 +122,7 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
     checker.figures["symbol_loss"] = symbol_loss
     for check in (checker.check_connections, checker.check_media, checker.check_streams, checker.check_snapshots,
                   checker.check_archive, checker.check_zip_exports, checker.check_dates, checker.check_freezes,
-                  checker.measure_main_stream_gaps,
+                  checker.check_timelines, checker.check_holds, checker.measure_main_stream_gaps,
                   checker.check_decoding if profile == "coding" else checker.check_backfill):
         check()
     for name in find_undetected_record_edits(checker):
@@ -126,6 +139,24 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
     if (stall_s := max((end - start for start, end in record.own_stalls), default=0)) > 1:
         print(f"warning: the audit, and with it every video source, did not run for {stall_s:.1f} s", flush=True)
     return checker
+
+
+def encode_clips() -> tuple[list[list[bytes]], list[list[bytes]]]:
+    return (encode_clip("640x360", BITRATE_KBIT_S, GOP_FRAME_COUNT),
+            encode_clip("256x144", BITRATE_KBIT_S // 10, SUBSTREAM_GOP_FRAME_COUNT))
+
+
+def report_findings(label: str, checker: MediaChecker, directory: Path) -> bool:
+    """Returns whether there is a finding. Otherwise it deletes `directory`."""
+    figures = ", ".join(f"{name} {value:.5g}" for name, value in checker.figures.items())
+    print(f"{label}: {figures}", flush=True)
+    for kind, details in checker.findings.items():
+        print(f"  FINDING {kind} ({len(details)}): {details[0]}", flush=True)
+    if checker.findings:
+        (directory / "findings.json").write_text(json.dumps(checker.findings, indent=1))
+    else:
+        shutil.rmtree(directory, ignore_errors=True)
+    return bool(checker.findings)
 
 
 def main() -> int:
@@ -145,23 +176,14 @@ def main() -> int:
     for edit in undetected_edits:
         print(f"FINDING doctored history: {edit}", flush=True)
 
-    clips = (encode_clip("640x360", BITRATE_KBIT_S, GOP_FRAME_COUNT),
-             encode_clip("256x144", BITRATE_KBIT_S // 10, SUBSTREAM_GOP_FRAME_COUNT))
+    clips = encode_clips()
     has_finding = bool(undetected_edits)
     for profile in options.profile or PROFILES:
         directory = options.output / f"{profile}-{options.seed}"
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir(parents=True)
         checker = asyncio.run(audit_profile(options, profile, RtspCamera(*clips), directory))
-        figures = ", ".join(f"{name} {value:.5g}" for name, value in checker.figures.items())
-        print(f"--profile {profile} --seed {options.seed}: {figures}", flush=True)
-        for kind, details in checker.findings.items():
-            print(f"  FINDING {kind} ({len(details)}): {details[0]}", flush=True)
-        if checker.findings:
-            has_finding = True
-            (directory / "findings.json").write_text(json.dumps(checker.findings, indent=1))
-        else:
-            shutil.rmtree(directory)
+        has_finding |= report_findings(f"--profile {profile} --seed {options.seed}", checker, directory)
     return int(has_finding)
 
 
