@@ -63,7 +63,7 @@ void VideoMonitor::add_samples(MonotonicTime now, std::vector<CameraObservation>
   }
 }
 
-std::vector<ExpectedVideo> VideoMonitor::list_proven_video(NodeId node, MonotonicTime time) const {
+std::span<const CameraId> VideoMonitor::list_cameras(NodeId node) const {
   if (!cameras_by_node_) {
     cameras_by_node_.emplace();
     for (const auto& [id, camera] : cameras_) {
@@ -71,10 +71,13 @@ std::vector<ExpectedVideo> VideoMonitor::list_proven_video(NodeId node, Monotoni
       for (const NodeId relay : camera.observation.route) (*cameras_by_node_)[relay].push_back(id);
     }
   }
-  std::vector<ExpectedVideo> result;
   const auto entry = cameras_by_node_->find(node);
-  if (entry == cameras_by_node_->end()) return result;
-  for (const CameraId id : entry->second) {
+  return entry == cameras_by_node_->end() ? std::span<const CameraId>{} : entry->second;
+}
+
+std::vector<ExpectedVideo> VideoMonitor::list_proven_video(NodeId node, MonotonicTime time) const {
+  std::vector<ExpectedVideo> result;
+  for (const CameraId id : list_cameras(node)) {
     const Camera& camera = cameras_.at(id);
     const auto& [any_stream, main_stream] = camera.video;
     // Its boot can take minutes, and its video worked when it was switched off.
@@ -94,10 +97,14 @@ std::vector<ExpectedVideo> VideoMonitor::list_baseline_video(NodeId node, Monoto
                                     &ExpectedVideo::camera))
       result.push_back({video.camera, video.needs_main_stream && main_stream_time == any_stream_time});
   }
-  if (!result.empty() || node.role != Role::kCamera) return result;
-  const auto& [any_stream_time, main_stream_time] = find_camera(node.index).picture_times;
-  if (any_stream_time >= now - kMaxBaselinePictureAge)
-    result.push_back({node.index, main_stream_time == any_stream_time, /*is_intermittent=*/true});
+  if (!result.empty()) return result;
+  for (const CameraId id : list_cameras(node)) {
+    const Camera& camera = cameras_.at(id);
+    const auto& [any_stream_time, main_stream_time] = camera.picture_times;
+    const bool has_pictures = node.role == Role::kCamera ? any_stream_time >= now - kMaxBaselinePictureAge
+                                                         : camera.gap_count >= kMinRecurringGapCount;
+    if (has_pictures) result.push_back({id, main_stream_time == any_stream_time, /*is_intermittent=*/true});
+  }
   return result;
 }
 
@@ -120,7 +127,7 @@ bool VideoMonitor::is_proven_since(NodeId node, const ExpectedVideo& video, Mono
   if (get_proof_time(node, video) < time) return false;
   const Camera& camera = find_camera(video.camera);
   const std::size_t index = video.needs_main_stream ? 1 : 0;
-  return node.role == Role::kCamera || camera.video.at(index).end_time >= time ||
+  return node.role == Role::kCamera || video.is_intermittent || camera.video.at(index).end_time >= time ||
          camera.route.at(index).start_time <= sample_time_ - kMinLastingFailureDuration;
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <span>
 #include <unordered_map>
 
 #include "core/block.h"
@@ -39,7 +40,8 @@ class VideoMonitor {
   // the reserve mode. Sorted by camera.
   [[nodiscard]] std::vector<ExpectedVideo> list_proven_video(NodeId node, MonotonicTime time) const;
   // The video that a change of `node` at `now` must preserve: what has a recent proof, or has recovered from a short
-  // stall since one. Otherwise a camera node's own recent pictures, unless its source has failed since.
+  // stall since one. Otherwise a camera node's own recent pictures, unless its source has failed since, and for a
+  // relay the pictures of the cameras that are live but keep losing blocks.
   [[nodiscard]] std::vector<ExpectedVideo> list_baseline_video(NodeId node, MonotonicTime now) const;
   // When the last proof of `video` ended. A relay is not to blame for a camera's source, so for a `node` that is one,
   // the camera's reports that its source has failed count as video.
@@ -85,6 +87,8 @@ class VideoMonitor {
     [[nodiscard]] MonotonicTime get_hop_time(NodeId relay) const;
   };
 
+  // The cameras that are `node` or whose last route crosses it, in order.
+  [[nodiscard]] std::span<const CameraId> list_cameras(NodeId node) const;
   [[nodiscard]] const Camera& find_camera(CameraId camera) const;
 
   std::map<CameraId, Camera> cameras_;

@@ -444,6 +444,20 @@ TEST_F(TrialHealthTest, AShortFailureOfTheSourceDoesNotConfirmARelayThatStopsVid
   EXPECT_THAT(finish_files(), ElementsAre(testing::StartsWith("relay:0 reverted: the video")));
 }
 
+TEST_F(TrialHealthTest, ExpectsPicturesOfACameraThatAlreadyLosesBlocks) {
+  files[kSecondRelay].node = "only keyframes";
+  settings.accepts_outage = true;
+  publish_files();
+  ASSERT_THAT(finish_files(), IsEmpty());
+  settings.accepts_outage = false;
+  files[kFirstRelay].node = "harmless";
+  publish_files();
+  EXPECT_THAT(finish_files(), IsEmpty());
+  files[kFirstRelay].node = "no video";
+  publish_files();
+  EXPECT_THAT(finish_files(), ElementsAre(testing::StartsWith("relay:0 reverted: the video")));
+}
+
 TEST_F(TrialHealthTest, KeepsAnOutageThatTheOperatorAccepts) {
   settings.accepts_outage = true;
   files[kCamera].node = "no video";
