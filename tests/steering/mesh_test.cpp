@@ -361,7 +361,7 @@ class ShortOutageTest : public SteeringMeshTest, public testing::WithParamInterf
 TEST_P(ShortOutageTest, RequestsAKeyframeInALongGopIfAPlayerIsFrozen) {
   const auto [duration_ms, phase_ms] = GetParam();
   const double start_s = 10 + phase_ms / 1e3;
-  player_margins = {0ms, 60ms, 300ms, 900ms, GapDetector::kMaxViewerDelay};
+  player_margins = {0ms, 60ms, 300ms, 900ms, 1000ms};
   start_cluster(
       kChain + make_event("isolate_radio", "camera:0", start_s, fmt::format("duration_s = {}", duration_ms / 1e3)),
       {"topology.hop_count=2", "radio.loss=[0, 0]", "video.gop_s=20", "video.bitrate_kbit_s=300",

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Audits an installation on real UDP sockets, while `ridgeline apply` changes it and nodes of every role fail.
 
-It runs in its own namespaces, with the hosts of tests/deployment and the clients and checks of run_audit.py. It does not
-know which cameras have a radio path, so it does not judge promise 5.
+It runs in its own namespaces, with the hosts of tests/deployment and the clients and checks of run_audit.py. It does
+not know which cameras have a radio path, so it does not judge promise 5.
 
 Exits with status 1 on a finding, and keeps that run's output directory.
 """
@@ -215,8 +215,9 @@ async def audit_installation(options: argparse.Namespace, directory: Path) -> Me
     checker.figures |= {f"apply_{index}_status": status for index, status in enumerate(audit.statuses)}
     for check in (checker.check_connections, checker.check_media, checker.check_streams, checker.check_snapshots,
                   checker.check_archive, checker.check_zip_exports, checker.check_dates, checker.check_timelines,
-                  checker.check_holds, partial(checker.check_backfill, session_tail_s=TOLERANCE_S)):
+                  checker.check_holds):
         check()
+    checker.check_backfill(session_tail_s=TOLERANCE_S)
     for finding in audit.findings:
         checker.findings["apply"].append(finding)
     return checker

@@ -78,8 +78,9 @@ class FaultDrawer:
     def draw_restart_events(self) -> list[Event]:
         """Restarts of all wired nodes at once, old and empty disks in every role, and reboots around an outage."""
         outage: Event = {"at_s": round(self.generator.uniform(1, self.duration_s - 4), 2), "action": "kill"}
-        events = [outage | {"target": target, "duration_s": round(self.generator.uniform(0.2, 3), 2)}
-                  for target in ("gateway:0", "gateway:1", "archive:0", "archive:1", "archive:2")]
+        events: list[Event] = [
+            {**outage, "target": target, "duration_s": round(self.generator.uniform(0.2, 3), 2)}
+            for target in ("gateway:0", "gateway:1", "archive:0", "archive:1", "archive:2")]
         groups = [(4, "wipe rollback kill", [f"archive:{self.generator.randrange(3)}"]),
                   (4, "wipe rollback", ["gateway:0", "gateway:1"]),
                   (4, "wipe rollback", ["busiest_relays:3", "random_relays:10"]), (1, "kill", ["all_cameras"])]
@@ -91,7 +92,7 @@ class FaultDrawer:
             # The second reboot follows the first boot's handshake closely.
             reboot: Event = {"at_s": round(start_s + 10 + self.generator.uniform(0.1, 5), 2), "duration_s": 0.5,
                              "action": "kill", "target": target}
-            events.append(reboot | {"action": "rollback", "snapshot_at_s": start_s + 8} if camera % 3 == 0 else reboot)
+            events.append(reboot if camera % 3 else {**reboot, "action": "rollback", "snapshot_at_s": start_s + 8})
         return events
 
     def draw_stall_events(self) -> list[Event]:

@@ -20,7 +20,7 @@ async def call_gateway(clients: Clients, gateway: str, method: str, hold: dict[s
     call = HoldCall(method, hold)
     clients.record.hold_calls.append(call)
     url = f"{gateway}/api/v1/holds" + (f"/{hold['id']}" if method == "DELETE" else "")
-    body = {"request_id": hold["name"]} | {key: hold[key] for key in ("name", "cameras", "begin", "end")} if hold else {}
+    body = {key: value for key, value in hold.items() if key != "id"} | {"request_id": hold.get("name")}
     with suppress(*CONNECTION_ERRORS):
         async with clients.session.request(method, url, json=body if method == "POST" else None,
                                            timeout=CALL_TIMEOUT) as response:

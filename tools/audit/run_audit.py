@@ -122,9 +122,12 @@ async def audit_profile(options: argparse.Namespace, profile: str, source: RtspC
     checker.figures["symbol_loss"] = symbol_loss
     for check in (checker.check_connections, checker.check_media, checker.check_streams, checker.check_snapshots,
                   checker.check_archive, checker.check_zip_exports, checker.check_dates, checker.check_freezes,
-                  checker.check_timelines, checker.check_holds, checker.measure_main_stream_gaps,
-                  checker.check_decoding if profile == "coding" else checker.check_backfill):
+                  checker.check_timelines, checker.check_holds, checker.measure_main_stream_gaps):
         check()
+    if profile == "coding":
+        checker.check_decoding()
+    else:
+        checker.check_backfill()
     for name in find_undetected_record_edits(checker):
         checker.findings["doctored record"].append(f"no finding for: {name}")
     if cluster.returncode != 0:
