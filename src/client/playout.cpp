@@ -1,5 +1,7 @@
 #include "client/playout.h"
 
+#include <span>
+
 #include "media/frame_record.h"
 
 namespace ridgeline {
@@ -140,11 +142,14 @@ const Playout::BufferedPiece& Playout::get_piece(const Position& position) const
   return blocks_[position.stream].at(position.block).pieces.at(position.piece_index);
 }
 
-// How much later than its date a frame of the substream may have been captured. None arrives before its capture.
-Duration Playout::compute_substream_skew() const {
+// How much later than its date the substream's piece at `position` may have been captured. No frame arrives before its
+// capture. Later pieces give no bound, since ingest gradually removes the error of a slow start.
+Duration Playout::compute_substream_skew(const Position& position) const {
   Duration skew = kMaxDateSkew;
   for (const auto& [id, block] : blocks_.substream) {
-    for (const auto& [piece, arrival_time] : block.pieces)
+    if (id > position.block) break;
+    const std::size_t piece_count = id == position.block ? position.piece_index + 1 : block.pieces.size();
+    for (const auto& [piece, arrival_time] : std::span(block.pieces).first(piece_count))
       skew = std::min(skew, arrival_time - get_last_frame_time(piece));
   }
   return std::max(skew, 1us);
@@ -155,7 +160,7 @@ MonotonicTime Playout::compute_release_time(const Position& position, Duration m
   const auto& [piece, arrival_time] = get_piece(position);
   const MonotonicTime limit =
       blocks_.substream.at(position.block).capture_time + std::min(kMaxDelayedAge, kLiveDeadline - margin - 100ms);
-  const Duration skew = compute_substream_skew();
+  const Duration skew = compute_substream_skew(position);
   if (!blocks_.main.empty()) {
     // A main stream that arrives, but is further behind, would miss every keyframe.
     const auto& [id, newest] = *blocks_.main.rbegin();
@@ -194,7 +199,7 @@ std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now, Duration ma
   // The first piece after the main stream is not delayed, since the picture is frozen until then.
   if (choice_ == StreamChoice::kBest && (!position_ || position_->stream == StreamKind::kSubstream)) {
     if (const std::optional<Position> keyframe = find_keyframe(StreamKind::kMain, min_return_time_)) {
-      if (!next || get_last_frame_time(get_piece(*next).piece) + compute_substream_skew() >
+      if (!next || get_last_frame_time(get_piece(*next).piece) + compute_substream_skew(*next) >
                        get_piece(*keyframe).piece.capture_time)
         next = keyframe;
     } else if (next && now < compute_release_time(*next, margin)) {
@@ -209,7 +214,8 @@ std::optional<Playout::Piece> Playout::take_piece(MonotonicTime now, Duration ma
   unplayed_blocks_[position_->stream] = position_->block.get_successor();
   last_arrival_time_ = get_piece(*next).arrival_time;
   if (next->stream == StreamKind::kMain) main_arrival_time_ = last_arrival_time_;
-  if (next->stream == StreamKind::kSubstream) min_return_time_ = get_last_frame_time(piece) + compute_substream_skew();
+  if (next->stream == StreamKind::kSubstream)
+    min_return_time_ = get_last_frame_time(piece) + compute_substream_skew(*next);
   output_end_time_ = piece.capture_time + piece.frames.header.duration;
   return piece;
 }

@@ -91,7 +91,7 @@ class Playout : public ViewerClient::Listener {
   // Advances position_ past whole blocks. Returns whether its piece exists.
   [[nodiscard]] bool advance_to_next_piece();
   [[nodiscard]] const BufferedPiece& get_piece(const Position& position) const;
-  [[nodiscard]] Duration compute_substream_skew() const;
+  [[nodiscard]] Duration compute_substream_skew(const Position& position) const;
   [[nodiscard]] MonotonicTime compute_release_time(const Position& position, Duration margin) const;
   // The first keyframe block of `stream` that has not been returned and was captured at `earliest_time` or later.
   [[nodiscard]] std::optional<Position> find_keyframe(StreamKind stream, MonotonicTime earliest_time) const;

@@ -164,6 +164,18 @@ TEST_F(PlayoutTest, PlaysTheSubstreamOnlyWhileTheMainStreamIsAbsent) {
   EXPECT_THAT(take_frames(), ElementsAre("s10", "s11", "m12", "m13"));
 }
 
+// After a slow start, ingest dates a stream early, and then removes that error gradually.
+TEST_F(PlayoutTest, APromptSubstreamFrameDoesNotVouchForTheDatesOfEarlierOnes) {
+  playout.handle_live_block(MonotonicTime{650ms}, make_frames(0, StreamKind::kSubstream, 2), 650ms);
+  // Frame s3 is dated 750 ms, and may have been captured at 1,150 ms, which is after m4.
+  playout.handle_live_block(MonotonicTime{1150ms}, make_frames(1, StreamKind::kSubstream, 2), 650ms);
+  playout.handle_live_block(MonotonicTime{1260ms}, make_frames(2, StreamKind::kSubstream, 2), 260ms);
+  now = MonotonicTime{1700ms};
+  EXPECT_THAT(take_frames(), ElementsAre("s0", "s1"));
+  add_block(2);
+  EXPECT_THAT(take_frames(), ElementsAre("m4", "m5"));
+}
+
 TEST_F(PlayoutTest, DelaysTheSubstreamOnlyIfTheMainStreamCanReplaceIt) {
   add_block(0, StreamKind::kSubstream);
   EXPECT_THAT(take_frames(), IsEmpty());
