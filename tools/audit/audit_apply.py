@@ -21,6 +21,7 @@ import time
 from collections import defaultdict
 from contextlib import suppress
 from functools import partial
+from importlib import import_module
 from pathlib import Path
 from typing import Any
 
@@ -44,13 +45,13 @@ ISOLATION_RULES = """table inet isolation {
 class ApplyAudit:
     def __init__(self, seed: int, directory: Path, source: RtspCamera) -> None:
         # These modules read RIDGELINE_BINARY_DIRECTORY when they are imported.
-        self.installation: Any = __import__("installation")
+        self.installation: Any = import_module("installation")
         self.installation.create_networks()
         sites = {"G1": ["gateway", "", ""], "G2": ["gateway", "", ""]} | {
             f"A{index}": ["archive", "", ""] for index in (1, 2, 3)} | {
             site: ["relay", parents, ""] for site, parents in RELAY_PARENTS.items()} | {
             site: ["camera", parents, ""] for site, parents in CAMERA_PARENTS.items()}
-        self.fleet: Any = __import__("fleet").Fleet(directory, sites)
+        self.fleet: Any = import_module("fleet").Fleet(directory, sites)
         self.fleet.revert_timeout_s = 20
         self.seed, self.directory, self.source = seed, directory, source
         self.revision = 0
@@ -207,8 +208,8 @@ async def audit_installation(options: argparse.Namespace, directory: Path) -> Me
     (directory / "history" / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in audit.faults))
     (directory / "record.pickle").write_bytes(pickle.dumps((record, directory, audit.window)))
     checker = MediaChecker(record, directory, audit.window)
-    # No client sees the quorum, so a block counts as saved once the archive has returned it.
-    for read in reversed(record.reads):
+    # No client sees the quorum, so the final reads must have every block that the archive has returned.
+    for read in record.reads:
         for block in read.blocks:
             checker.saved_times[read.camera][block.id] = audit.window[1]
     checker.figures |= {"faults": len(audit.faults) // 2, "duration_s": audit.window[1] - audit.window[0]}

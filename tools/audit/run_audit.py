@@ -69,6 +69,10 @@ async def run_clients(options: argparse.Namespace, profile: str, endpoints_path:
                       clients.watch_cameras("slow", 0, block_delay_s=0.05), MediaViewer(clients).watch_cameras(),
                       fetch_zip_exports(clients, random.Random(options.seed)),
                       export_with_command(clients, options.program, endpoints_path, random.Random(options.seed + 1))]
+        if profile == "restarts":
+            # After a camera node's start, the dates of its two streams differ most.
+            coroutines += [clients.watch_live_ts(camera % len(clients.gateways), camera, "best")
+                           for camera in range(clients.camera_count)]
         for gateway in range(len(clients.gateways)):
             coroutines += [clients.watch_cameras("fixed", gateway), clients.watch_live_ts(gateway, gateway, "main"),
                            clients.watch_live_ts(gateway, 4 + 3 * gateway, "best"),
