@@ -183,3 +183,5 @@ Two questions remain that one host cannot answer, both on 0.9.0's code. Does the
 And with that change, the corrected read-back and spare cores for viewers, does `state` reach 0.99 for its worst 1%, and survive a power loss without a violation?
 
 The valley's result raised a third: did the rule for pauses make a really saturated host worse? Only alternating runs on the same hosts can tell.
+
+The coordinator's files of the two `state` runs were lost when the hosts were returned, so one more run must say where the time goes, and whether the power loss causes its `slow_reroute`.
