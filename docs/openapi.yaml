@@ -258,7 +258,7 @@ paths:
           description: >-
             best is the substream while the main stream is absent or its GOP is broken, if both have the same codec. It starts at a keyframe
             dated at least 0.4 s after the main stream's end, and is delayed by 0.7 to 1.1 s, so that the main stream can
-            return at a keyframe without repeating any time.
+            return at a keyframe without repeating any time, unless the substream is dated over 0.4 s early.
           schema: {type: string, enum: [main, substream, best], default: main}
         - name: recording
           in: query
