@@ -15,4 +15,4 @@ findings of independent tests.
 | Operation | [Deployment](deployment.md), [the control channel](control-channel.md), [desired state and releases](desired-state.md), [trials and keys](trial-health.md), [ARM and small packages](arm.md), [power](power.md), [the reserve mode](reserve-mode.md), [terrain](terrain.md), [the process runtime](runtime.md), [late wake-ups](late-wakeups.md) |
 | Test bed | [The simulator](simulator.md), [a strict radio model](strict-testbed.md), [real radios](real-radios.md), [the capacity limit](capacity-limit.md), [the checker](history-checker.md), [fault testing](fault-testing.md) |
 | Reviews | [The last audit](reviews/review-growth-last-audit.md), [the upgrade to 0.9.0](reviews/review-0.9.0-upgrade.md), [Trials and the reserve mode](reviews/review-fleet-trials-and-reserve.md), [the third audit](reviews/review-growth-third-audit.md), [the second audit](reviews/review-growth-second-audit.md), [Fleet and fire](reviews/review-fleet-and-fire.md), [the audit](audit.md), [the design](design-review.md), [relaxed tests](test-waivers.md), [a test under load](substream-test-under-load.md), [the manual](manual.md), [full release notes](release-notes.md) |
-| Measurements | [Where the time goes](time-budget.md) and [after the redesign](time-budget-priced-mesh.md), [real machines](real-machines.md), [the baseline](baseline.md), [SRT and RIST](peers.md), versions [0.4.0](results-0.4.0.md), [0.5.0](results-0.5.0.md), [0.6.0](results-0.6.0.md), [0.7.0](results-0.7.0.md) and [0.8.0](results-0.8.0.md) |
+| Measurements | [Where the time goes](time-budget.md) and [after the redesign](time-budget-priced-mesh.md), [real machines](real-machines.md), [the baseline](baseline.md), [SRT and RIST](peers.md), versions [0.4.0](results-0.4.0.md), [0.5.0](results-0.5.0.md), [0.6.0](results-0.6.0.md), [0.7.0](results-0.7.0.md), [0.8.0](results-0.8.0.md) and [0.9.0, with its missed targets](results-0.9.0.md) |

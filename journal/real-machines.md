@@ -137,7 +137,7 @@ Three further runs did not start: two met processes of the previous run on the s
 
 ## The violations, traced
 
-From the second series' reports and from local runs. None of the changes has run at full size.
+From the second series' reports and from local runs. [The last series](#the-last-series) ran these changes at full size.
 
 ### `understated_age`: the test bed's recorder
 
@@ -185,3 +185,120 @@ And with that change, the corrected read-back and spare cores for viewers, does 
 The valley's result raised a third: did the rule for pauses make a really saturated host worse? Only alternating runs on the same hosts can tell.
 
 The coordinator's files of the two `state` runs were lost when the hosts were returned, so one more run must say where the time goes, and whether the power loss causes its `slow_reroute`.
+
+The programs are those of 6e105b88. Steal time is over each host's busiest seconds.
+
+### The valley
+
+The layout of the first series, and 40 s. No run had a violation.
+
+| seed | viewable; worst 1% | frame p50; p99, ms | decoded to saved p99, ms | steal time: mean; highest |
+| --- | --- | --- | --- | --- |
+| 8401 | 0.973; **0.80** | 110; 1,154 | 80 | 12%; 34% |
+| 8402 | 1; 1 | 101; 481 | 90 | 10%; 22% |
+| 8403 | 0.890; **0.60** | 141; 1,479 | 49 | 11%; 40% |
+
+**What stands in the way is one saturated host.** In both bad runs, the losses coincide with 40 to 62% steal time on the same host of relays, which was then idle for about 10% of the time.
+Outside those episodes and their recovery, every second was fully viewable. Blocks were mostly late or never decoded rather than shed, as in bug 525: of 8403's 2,372, 742 were shed.
+Another host had 52 to 58% steal time for 7 s in 8402 without a loss. So the target needs relays that take less CPU time, or hosts that keep theirs.
+
+### The rule for pauses
+
+Pairs of 20 s on 20 other hosts, in alternating order. One host of relays was confined to fewer cores. No run had a violation.
+
+| seed; that host's cores | 7203472f: viewable; worst 1%; highest steal time of a relay host | 6e105b88 |
+| --- | --- | --- |
+| 8411; 3 | 1; 1; 18% | 1; 1; 46% |
+| 8412; 3 | 1; 1; 40% | 0.993; 0.87; 38% |
+| 8413; 4 | 0.992; 0.88; 45% | 0.999; 0.97; 36% |
+| 8414; 4 | 1; 1; 32% | 1; 1; 50% |
+| 8415; 8 | 0.923; 0.50; 58% | 0.966; 0.70; 45% |
+
+**The experiment shows neither a gain nor a loss.** The confinement saturated nothing, since the worst pair had none, and steal time differed more than the versions did. The rule stays for its gain in `simulate`.
+
+### The state
+
+195 hosts with 1,226 cores: 6 for each gateway and each host of viewers, and 8 for each of the 48 hosts of relays. The first two runs shared their hosts. The power loss hit the fire's radio gateway
+and an archive node, 6 s into the measurement and for 10 to 13 s.
+
+| one run each | no fault | power loss | power loss, other hosts |
+| --- | --- | --- | --- |
+| Steal time: mean; highest; hosts over 35% | 12%; 57%; 12 | 12%; 64%; 15 | 30%; 65%; 75 |
+| Viewable; worst 1% | 0.923; **0.41** | 0.876; 0.23 | 0.360; 0 |
+| Saved when the run ended | 0.976 | 0.980 | 0.824 |
+| Frame p50; p99, ms | 352; 1,407 | 369; 1,427 | 670; 1,717 |
+| Violations | none | **97** `slow_reroute` | **2,400** `slow_reroute`, 1 `never_saved` |
+
+- **No saved block was lost, no age understated and no gap unreported**, with either power loss. The run without a fault is the first at this size without a violation.
+- The 97 `slow_reroute` are untraced, since only that run's summary survives. The first precedes the power loss.
+- **The third run collapsed** ([bug 565](bugs/bug-565-viewer-gateways-collapse-on-starved-hosts.md)), so it does not explain them either. Its tables follow. Gateways waited for a CPU nearly as long as they computed,
+  a packet spent 238 ms in nodes against 84 in `simulate`, and all ten last cameras waited for a CPU.
+
+The four clusters took about 410 core-hours, of which 150 repeated the run whose files were lost.
+
+### The third run: result and limit
+
+| figure | measured | limit | note |
+| --- | --- | --- | --- |
+| frame latency p50, ms | 670 | 24 | the fastest path without loss or queues, the frame's serialization once, and 1 ms of wire |
+| frame latency p99, ms | 1717 | 36 | the fastest path without loss or queues, the frame's serialization once, and 1 ms of wire |
+| video, Mbit/s | 7714 | 15936 | the limit is the linear program's. The gateways received 7325 of main stream, 311 of substream and 179 of backfill, with headers and duplicates |
+| viewable; worst 1% of cameras | 0.3603; 0.0000 | 1; 1 |  |
+
+### The third run: phases
+
+| phase, ms | p50 | p99 | cameras' p99: half | 90% | last |
+| --- | --- | --- | --- | --- | --- |
+| last frame to decoded | 383 | 1809 | 1215 | 2085 | 3184 |
+| decoded to released | 0 | 0 | 0 | 0 | 259 |
+| released to viewer | 116 | 1040 | 799 | 1141 | 1479 |
+| decoded to saved | 142 | 867 | 487 | 922 | 7068 |
+| frame to viewer | 670 | 1717 | 1632 | 1787 | 1926 |
+
+### The third run: the mean packet of the main stream
+
+| hops | in nodes, until sent or resent, ms | in radio queues, ms | airtime and hop delay, ms |
+| --- | --- | --- | --- |
+| 8.5 | 238.1 | 26.5 | 31.0 |
+
+### The third run: what the machines did
+
+| % of the time: mean (max) | nodes | computing | waiting for cpu | waiting for disk | radio sending | radio receiving | radio deferring | wired Mbit/s sent |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| relay | 6000 | 1.7 (8.2) | 18.2 (61.7) | 0 | 13.7 (98.3) | 0 | 0 | 0 |
+| camera | 2500 | 1.2 (3.2) | 10.8 (52.1) | 0.8 (22.9) | 4.3 (21.3) | 0 | 0 | 0 |
+| gateway | 68 | 132.0 (172.7) | 120.9 (211.3) | 5.3 (15.3) | 0.5 (2.5) | 0 | 0 | 1192.3 (2364.2) |
+| archive | 20 | 72.2 (95.5) | 80.1 (136.3) | 97.9 (155.2) | 0 | 0 | 0 | 580.5 (931.3) |
+| viewer | 570 | 9.6 (18.2) | 8.9 (27.2) | 0 | 0 | 0 | 0 | 0 |
+
+### The third run: airtime
+
+| % of the time | busiest (10 radios) | last hop (233 radios) | gateway (20 radios) | all (8520 radios) |
+| --- | --- | --- | --- | --- |
+| busy: min, median, max | 89, 95, 98 | 3, 51, 98 | 1, 2, 2 | 0, 6, 98 |
+| main stream | 65.0 | 36.8 | 0.0 | 7.9 |
+| substream | 4.1 | 1.6 | 0.0 | 0.4 |
+| backfill | 1.4 | 0.9 | 0.0 | 0.2 |
+| control packets | 0.2 | 0.1 | 0.7 | 0.0 |
+| lost in fades | 16.0 | 7.1 | 0.1 | 1.4 |
+| lost at random | 6.9 | 3.1 | 0.0 | 0.7 |
+| acks | 0.6 | 0.3 | 0.6 | 0.1 |
+| probes | 0.1 | 0.1 | 0.1 | 0.0 |
+| other frames | 0.1 | 0.0 | 0.1 | 0.0 |
+| idle | 5.7 | 49.9 | 98.3 | 89.1 |
+
+### The third run: why the last cameras were last
+
+| camera | Mbit/s | hops | slowest link, Mbit/s | viewable | to decoded p99, ms | undelivered blocks | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| median | 2.7 | 5 | 95.0 |  |  |  |  |
+| 434 | 2.7 | 3 | 95.0 | 0.000 | - | 6 never decoded, 53 shed | waiting for airtime (relay:2162 was 87% busy for 20 s); waiting for cpu |
+| 1511 | 2.6 | 7 | 95.0 | 0.000 | - | 58 never decoded, 2 shed | waiting for airtime (relay:2162 was 87% busy for 20 s); waiting for cpu; longer route |
+| 1591 | 3.7 | 3 | 95.0 | 0.000 | - | 59 shed | waiting for airtime (relay:2162 was 87% busy for 19 s); waiting for cpu; higher bitrate |
+| 1369 | 4.8 | 5 | 95.0 | 0.000 | 3173 | 5 late, 9 lost after decoding, 18 never decoded, 11 shed | fault (throttle relay:672, throttle relay:765); waiting for airtime (relay:659 was 78% busy for 14 s); waiting for cpu; higher bitrate |
+| 1767 | 2.0 | 4 | 95.0 | 0.000 | 3051 | 1 late, 2 lost after decoding, 9 never decoded, 30 shed | fault (throttle relay:765, throttle relay:856); waiting for airtime (relay:673 was 66% busy for 16 s); waiting for cpu |
+| 1538 | 3.1 | 3 | 95.0 | 0.000 | 2991 | 4 late, 5 lost after decoding, 28 never decoded, 16 shed | waiting for airtime (relay:951 was 79% busy for 18 s); waiting for cpu |
+| 557 | 2.3 | 4 | 95.0 | 0.000 | 2800 | 3 late, 9 never decoded, 47 shed | waiting for airtime (relay:2162 was 88% busy for 18 s); waiting for cpu |
+| 464 | 1.4 | 6 | 95.0 | 0.000 | 2649 | 3 late, 1 lost after decoding, 41 never decoded, 15 shed | waiting for airtime (relay:2162 was 88% busy for 19 s); waiting for cpu |
+| 212 | 1.0 | 6 | 95.0 | 0.000 | 2605 | 5 late, 20 lost after decoding, 19 never decoded, 2 overtaken, 10 shed | waiting for airtime (relay:842 was 86% busy for 18 s); waiting for cpu |
+| 1553 | 3.1 | 3 | 95.0 | 0.000 | 2601 | 4 late, 3 lost after decoding, 12 never decoded, 1 overtaken, 22 shed | waiting for airtime (relay:951 was 80% busy for 19 s); waiting for cpu |

@@ -31,7 +31,7 @@ After rejected logins it waits up to 31 minutes, so that the camera does not loc
 - A move stops 1 s after its last command, also while another request to the camera is unanswered. A stop that the busy
   camera refuses is repeated after that request. One that needs a new login waits if several requests are unanswered.
   If the node dies, the camera's own timeout is 2 s.
-- Over 12 hops, a simulated camera's picture usually moves [within 400 ms](../../docs/results.md#components) of a click. A real camera's motors
+- Over 12 hops, a simulated camera's picture usually moves [within 400 ms](../results-0.5.0.md) of a click. A real camera's motors
   and encoder add to that.
 - After a gap in a watched stream, the camera is asked for a keyframe: at most once in 5 s, and not within 5 s of
   congestion.
