@@ -1,7 +1,7 @@
 # The targets of 0.9.0, and what stands in the way
 
 [Results](../docs/results.md) has the figures. The simulations, the campaign and the runs across machines used 6e105b88. Two fixes followed, of a trial's baseline (bug 570) and of `stream=best` (573),
-and the runs on one host and against SRT and RIST have them. No run was discarded. The column for 0.8.0 is from that release's records, and for the newer scenarios from the study of its limits, so its seeds differ.
+and the second `fleet_update` and the runs on one host and against SRT and RIST have them. No run was discarded. The column for 0.8.0 is from that release's records, and for the newer scenarios from the study of its limits, so its seeds differ.
 
 ## The misses
 
@@ -9,9 +9,12 @@ and the runs on one host and against SRT and RIST have them. No run was discarde
 | --- | --- |
 | `state`: frame p99 of 500 ms | The tables below. A packet spends 84 of its 121 ms in nodes, and the ten busiest radios are 90 to 95% busy, with 18 points of that in lost frames. The slowest cameras share them. |
 | `valley`: airtime of 1.25 | [Lost frames take 0.21 and duplicates 0.08](block-delivery.md). |
+| `valley`: frame p99 of 160 ms | One seed of three has 168. A packet spends 42 of its 73 ms in nodes, until it is sent or resent, while no radio is over 66% busy. |
+| `field_radio`: worst 1% of 0.97 | Seed 464083 lost 20 of 41,443 blocks: 10 overtaken, 8 never decoded and 2 late. None was shed. |
+| `slow_cpu`: worst live ratio of 0.97 | Seed 17207 has 0.969. It had 517 blocks that were never decoded and 108 late ones, and shed only 308, as in [bug 525](cpu-shortage.md#what-stands-in-the-way). |
 | `valley_link_rates` | It misses on seed 385548, whose limit is 1,087 Mbit/s, so its load is 0.55 instead of 0.41. Another map at 0.54 passed. The worst cameras share relays that are 88 to 93% busy, while the median last hop is at 73%. |
-| `field_radio_loaded`, `long_chain`, `chain_86_percent` | [Overtaken blocks, and fades that an ideal sender cannot beat](block-delivery.md). |
-| `gateway_failure_at_peak`, `overload`, `overload_3x`, `overload_recovery`, `half_duplex_overload` | [One entry each](overload-traces.md#what-stands-in-the-way). |
+| `field_radio_loaded`, `long_chain` | [Overtaken blocks, and fades that an ideal sender cannot beat](block-delivery.md). |
+| `gateway_failure_at_peak`, `overload`, `overload_3x`, `half_duplex_overload` | [One entry each](overload-traces.md#what-stands-in-the-way). |
 | `all_cameras_watched`: 0.65 viewable | All three maps have a load of 1.27, against the target's 1.2. On seed 608844 the last hops are 92% busy: 65 points of main video, 6 of substream and 18 of lost frames. Every undelivered block was shed. |
 | `sparse_mesh`: worst 1% of 0.999 | On seed 591864, one block of one camera was never decoded, on 15 hops with a relay that was 74% busy. With 60 cameras, the worst 1% is that camera. |
 | `backfill_under_load`: 0.9999 saved | On seed 188140 the spools had not quite drained at the end. Backfill had 9% of the last hops' time, and 26% stayed idle, so it takes less than half of the spare capacity there. |
@@ -39,7 +42,8 @@ One fresh seed of most scenarios on 7203472f showed that figures from chosen see
 | `heavy_rain` | 0.991; 0.90 |
 | `half_duplex_overload` | 0.470; 0.23 |
 
-So `valley_loaded` and `link_rates_rain` pass the published seeds, but not every seed. Four other seeds of the latter gave 0.68 to 0.82 for the worst 1% [shortly before the last fixes](contention.md).
+So `valley_loaded` and `link_rates_rain` pass the published seeds, but not every seed. Four other seeds of the latter gave [0.58 to 0.82 for the worst 1%](contention.md#what-stands-in-the-way) shortly before the last fixes.
+`overload_recovery` and `chain_86_percent` also missed on one unpublished seed each.
 
 ## Where the state's time goes
 
